@@ -28,6 +28,9 @@ scratch=$scratch_of_job/${SLURM_RESTART_COUNT:-0}
 preempted=75
 notice_mark=$run/notice-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 stop_mark=$run/stopped-$SLURM_JOB_ID
+# The nodes that were last seen in the unfinished job, and the prefix of the marks of those whose programs have ended well.
+last_nodes=$run/nodes-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
+success_mark=$last_nodes.done
 
 # A new coordinator would lift the stop.
 if [[ -e $stop_mark ]] && ((${SLURM_RESTART_COUNT:-0} > 0)); then
@@ -39,9 +42,29 @@ fi
 mkdir -p "$run"
 [[ -s $run/token ]] || (umask 077 && head -c 32 /dev/urandom | base64 >"$run/token")
 
-# Whether this field of the job's status is true.
+job_status() {
+    timeout 10 instep status --json --join "$coordinator" --token-file "$run/token" 2>/dev/null || true
+}
+
+# Whether this field of the job's status is true. The status may be given too.
 job_is() {
-    [[ $(timeout 10 instep status --json --join "$coordinator" --token-file "$run/token" 2>/dev/null) =~ \"$1\":\ ?true ]]
+    [[ ${2-$(job_status)} =~ \"$1\":\ ?true ]]
+}
+
+# Notes the nodes in this status, if the job is still training.
+note_nodes() {
+    if job_is leading "$1" && ! job_is recovering "$1" && ! job_is finished "$1"; then
+        { grep -o '"name": *"[^"]*"' <<<"$1" || true; } | cut -d '"' -f 4 >"$last_nodes.new"
+        mv "$last_nodes.new" "$last_nodes"
+    fi
+}
+
+# A node that was lost during training is no failure. One that was lost later may have been saving the model.
+have_last_nodes_succeeded() {
+    [[ -s $last_nodes ]] || return 1
+    while read -r node; do
+        [[ -e $success_mark.$node ]] || return 1
+    done <"$last_nodes"
 }
 
 # Slurm doesn't requeue a job that reaches its time limit. So if a host outlasts the warning, this does, shortly before.
@@ -90,26 +113,29 @@ fi
 # Slurm may requeue the job at any moment, and ends the coordinator then. So a stop is noted beforehand.
 {
     while sleep 2 && kill -0 $coordinator_pid; do
-        job_is stopped && exec touch "$stop_mark"
+        status=$(job_status)
+        job_is stopped "$status" && exec touch "$stop_mark"
+        note_nodes "$status" || true
     done
 } &>/dev/null &
 watcher_pid=$!
 
-# One host that was killed hides the others' codes from srun, so each leaves a mark if it has left on a notice.
+# One host that was killed hides the others' codes from srun, so each leaves a mark if it has left on a notice, or with 0.
 # shellcheck disable=SC2016  # Each node expands this.
 task='
 dies_with_task="setpriv --pdeathsig KILL"
 $dies_with_task true 2>/dev/null || dies_with_task=
-$dies_with_task instep run --name "$SLURMD_NODENAME" --dir "$1/$SLURMD_NODENAME" --exit-code-on-notice "$2" "${@:4}" &
+$dies_with_task instep run --name "$SLURMD_NODENAME" --dir "$1/$SLURMD_NODENAME" --exit-code-on-notice "$2" "${@:5}" &
 host=$!
 trap "kill -TERM $host" HUP TERM USR1 USR2
 while kill -0 $host 2>/dev/null; do sleep 0.2; done
 wait $host
 code=$?
 ((code != $2)) || touch "$3"
+((code != 0)) || touch "$4.$SLURMD_NODENAME"
 exit $code'
 srun --no-kill --kill-on-bad-exit=0 --wait=0 \
-    bash -c "$task" instep-host "$scratch" $preempted "$notice_mark" \
+    bash -c "$task" instep-host "$scratch" $preempted "$notice_mark" "$success_mark" \
     --join "$coordinator" --token-file "$run/token" --workers "$workers" -- "$@" &
 srun_pid=$!
 # Bash's `wait` loses a child's status if a trapped signal comes with it, so a child is waited for only once it is gone.
@@ -126,12 +152,17 @@ if ((code == preempted)) && job_is stopped; then
     code=0
 fi
 
+if ((code != 0)) && have_last_nodes_succeeded && job_is finished; then
+    code=0
+fi
+
 ((code == preempted)) || stop_timer
 # The watcher may have ended long ago, and another process may have its id.
 if grep -qx "$watcher_pid" <<<"$(jobs -pr)"; then
     kill $watcher_pid 2>/dev/null || true
 fi
 wait $watcher_pid || true
+rm -f "$last_nodes" "$last_nodes".*
 [[ -n ${is_ended_by_slurm:-} ]] || rm -f "$stop_mark"
 
 # The disks could repair an incomplete store, so they are kept unless it is whole. Slurm starts no step after SIGTERM.

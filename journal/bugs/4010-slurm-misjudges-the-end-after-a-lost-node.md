@@ -1,12 +1,16 @@
 # Slurm's script misjudges the end after a lost node
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** One node was lost, and the other finished the job. The script then requeued it after a notice, and exited with 137 after a kill.
 
-**Cause.** It goes by the hosts' exit codes, and never asks whether the job has finished.
+**Cause.** It went by the hosts' exit codes, and never asked whether the job had finished.
 
-**It is open.** Exiting with 0 whenever `status` says `finished` was rejected. The lost node may have been saving the model after its loop, and the script can't tell. A needless requeue or failure is the safer mistake.
-Having each node note the step at which its host ended was rejected too, since a node that is lost writes nothing.
+**What was rejected.** Exiting with 0 whenever `status` says `finished`: the lost node may have been saving the model after its loop. And having each node note the step at which its host ended, since a node that is lost writes nothing.
 
-**Test.** Scenario 4010 in tests/attacks is expected to fail.
+**Fix.** The script already asks for the status every 2 s, and now notes the nodes that are there while the job is unfinished. It exits with 0 if the job has finished, and all nodes of the last such note have exited with 0.
+A node that is lost within 2 s of the end, or 12 s if it vanishes in silence, still causes a needless requeue or failure. That is the safer mistake.
+
+**Test.** Scenario 4010 in tests/attacks, and 4019 for a node that is lost after the loop.
