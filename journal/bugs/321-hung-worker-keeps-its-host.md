@@ -1,6 +1,8 @@
 # 321: A hung worker kept `instep run` alive for ever
 
-**Status:** partly fixed. It is open for a worker that hangs outside a step, for which no fix is possible.
+Status: limit.
+
+It is fixed but for a worker that hangs outside a step, for which no deadline is possible. `instep status` names such a worker after 10 minutes.
 
 **How it showed.** One worker hung in a step, and the others finished the job. Or it hung before `join`, and the host got SIGTERM.
 The command never ended. An independent review of `17b4704` found it.
@@ -22,6 +24,9 @@ or before `join` without a notice, can't be told from work and is still waited f
 **Why that is left.** A program that polls for a file in one of those places makes the same system calls whether the file comes in an hour or never. So any rule that ends the second
 also ends the first, which may be the upload of the trained model. Only the user knows a limit, and can set it around the program, as with `timeout`.
 `test_a_worker_that_hangs_outside_a_step_does_not_outlive_the_job`, which is expected to fail, runs the same work that `test_long_work_outside_a_step_is_spared` protects.
+
+**The warning.** The leader notes from the rosters since when a worker has been starting, aside or past its loop, and the alert on warnings covers it. That needed no new message.
+Long sound work gets the same warning, and a new leader counts from its own start. A worker that has closed the job is known only to its host's launcher, so it is named once no other of that host is still in the job.
 
 **Review.** An independent review tried other ends and other places to hang, and found three faults, all now fixed. A hung worker
 still outlived a job that ended by `break`, and so did one that hung in `apply` while it replayed a step. And a sound worker was

@@ -140,3 +140,16 @@ fn the_group_of_a_delegate_that_is_lost_in_a_stall_outlasts_the_fall_of_the_slac
         job.expect_throughout(secs(3), "the others stay", |job| members(job) == 23);
     });
 }
+
+#[test]
+fn a_worker_that_stays_aside_has_no_deadline_and_is_named_after_ten_minutes() {
+    Setup { compute: secs(5), timings: 1, ..fleet(3) }.play(|job| {
+        job.make_step_aside(2, 0, secs(700));
+        job.run_for(secs(590));
+        assert!(job.status().warnings.is_empty());
+        job.run_for(secs(40));
+        assert!(job.status().warnings.iter().any(|it| it.contains("on m2/") && it.contains("in `aside`")));
+        job.run_until_members(3);
+        assert!(job.status().warnings.is_empty());
+    });
+}

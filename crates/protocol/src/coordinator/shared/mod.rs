@@ -14,6 +14,7 @@ pub mod migration;
 pub mod moving;
 pub mod names;
 pub mod new_links;
+pub mod outside_loops;
 pub mod overload;
 pub mod peer;
 pub mod quorum;

@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use super::failed_copies::FailedCopies;
+use super::outside_loops::OutsideLoops;
 use crate::clock::ms;
 use crate::commit::RecordId;
 use crate::membership::HostInfo;
@@ -37,6 +38,7 @@ pub struct Peer {
     pub reachable: Option<Reachable>,
     /// `None` until it has sent one to this leader on this link.
     pub roster: Option<Roster>,
+    pub outside_loops: OutsideLoops,
     /// The last epoch that changed its crew.
     pub changed: Epoch,
     /// Since when it has had candidates.
@@ -135,6 +137,7 @@ impl PeerEntry {
             bare_pings: 0,
             reachable: None,
             roster: None,
+            outside_loops: OutsideLoops::default(),
             changed: Epoch(0),
             applied: None,
             goodbye: None,
@@ -153,6 +156,7 @@ impl PeerEntry {
         (peer.roster, peer.applied, peer.changed) = (None, None, Epoch(0));
         (peer.beat, peer.bare_pings, peer.goodbye) = (Heartbeat::default(), 0, None);
         (peer.store, peer.reachable) = (StoreAccess::Unchecked, None);
+        peer.outside_loops = OutsideLoops::default();
     }
 
     /// Returns how long the silence before this sign of life was, as far as it was the host's own.
@@ -203,6 +207,7 @@ impl PeerEntry {
             roster.candidates.clear();
         }
         self.0.applied = (!roster.candidates.is_empty()).then(|| self.0.applied.unwrap_or(now));
+        self.0.outside_loops.handle_roster(now, &roster);
         self.0.roster = Some(roster);
     }
 
