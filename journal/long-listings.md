@@ -34,7 +34,15 @@ Each object's versions are listed by its own name, 64 objects at a time. That is
 in a small store, but one after another, and as many as before in a large one.
 
 ## Results
-RESULTS
+One run each, on a machine with a load of about 90 on 32 cores. The earlier figures are the review's.
+
+| scenario | before | now | its control, with a short listing |
+| --- | --- | --- | --- |
+| 5102: no receipt after the leader's death | 18 s | 1.5 s | 2.3 s |
+| 5101: the same, while one request in ten is refused | minutes | 2.4 s | 2.4 s |
+| 5201: a restart under that SlowDown | no step in 120 s | passes its limit of 30 s | passes |
+
+The lookup and the repeated page were not measured apart. The versioned deletion has run only against a mock.
 
 ## What still grows
 - A leader that has no ledger, or hears none of the job's hosts, lists the store once before it begins, since only the objects' names can show that the store has lost its newest records. That listing now survives SlowDown, and runs while new hosts start.

@@ -24,7 +24,7 @@ A worker that needs ever longer looks, at each try, like one that needs a little
 | An absence in proportion to the wait, from the first removal on | A healthy worker that is late once would stay out for many seconds. |
 | **That cap, and an absence that goes on doubling up to 32 times the wait** | Chosen. In the end such a worker costs about 5% of the time. |
 
-A compilation is done once, and goes on while its worker is out, so it needs no doubling at all. What is given up is a joiner that needs over 30 s after every admission. It now needs `--patience`.
+In 5104 the longest wait is now 30.3 s. A compilation is done once, and goes on while its worker is out, so it needs no doubling at all. What is given up is a joiner that needs over 30 s after every admission. It now needs `--patience`.
 The manual had promised every joiner 5 to 30 s more. That was never so while most members wait, and making it so would stop the fleet for 5 s at each slow join. The manual was corrected.
 
 ## The slack after a stall
@@ -35,7 +35,7 @@ The manual had promised every joiner 5 to 30 s more. That was never so while mos
 | The whole slack while many hosts are silent | The loss of an eighth of the fleet would cost 10 s. |
 | **The whole slack while delays keep coming, or while most of the hosts that earned it are silent again** | Chosen. Otherwise 1.6 s are left, 2 s after the last delay. |
 
-It is the slack itself that falls, so a hung worker and a lost leader are found sooner too. A stall also makes the fleet count as noisy, and the two together stay within the 2 s of the manual.
+In 5105 the loss now costs 2.0 s. It is the slack itself that falls, so a hung worker and a lost leader are found sooner too. A stall also makes the fleet count as noisy, and the two together stay within the 2 s of the manual.
 A fall takes effect one tick late. Otherwise the group of a lost delegate, which had yet to be rerouted, would be over its limit at once.
 
 What is left: if most of the hosts that have just stalled are then lost, that looks like another stall, and costs up to 10 s.
