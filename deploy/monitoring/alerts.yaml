@@ -33,8 +33,8 @@ groups:
         annotations:
           summary: "A new leader can't find out where the job stands. `instep status` says why."
       - alert: InstepCommitsLag
-        expr: max by (job) (instep_commit_lag_seconds) > 90
-        for: 2m
+        expr: max by (job) (max_over_time(instep_commit_lag_seconds[1m])) > 90
+        for: 3m
         labels: {severity: warning}
         annotations:
           summary: "Agreed steps are not being saved."

@@ -32,7 +32,7 @@ pub struct Status {
     pub leading: bool,
     /// Where the coordinator that answers serves its live page.
     pub page: Option<String>,
-    /// Since the last commit, or since the leader took office.
+    /// Since the last commit, or since the oldest running coordinator or host has known of it.
     pub since_commit_ms: u64,
     /// Since a step was last agreed, or since the leader took office.
     pub since_step_ms: u64,

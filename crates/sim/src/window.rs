@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use instep_protocol::{AttemptId, Step, Term, Time};
+use instep_protocol::{AttemptId, Step, Time};
 
 use crate::Violation;
 use crate::cluster::Cluster;
@@ -16,11 +16,10 @@ const LONGEST: Duration = ms(10_000 + 200);
 const LONGEST_BY_SNAPSHOT: Duration = ms(60_000 + 200);
 const MOST_STEPS: usize = 1_024;
 
-/// The leader's oldest step that no commit record has.
+/// The oldest step that no commit record has.
 pub struct OldestPending {
-    term: Term,
     attempt: AttemptId,
-    /// Since when its leader has had it and not been paused.
+    /// Since when it has been that, under any leader.
     since: Time,
     /// The last agreed step when its time was up.
     closed_at: Option<Step>,
@@ -28,15 +27,17 @@ pub struct OldestPending {
 
 impl Cluster {
     pub fn check_window(&mut self) -> Result<(), Violation> {
+        if self.leader().is_none_or(|leader| leader.machine.record().recovering) {
+            return Ok(());
+        }
         let (before, now) = (self.progress.oldest_pending.take(), self.world.now);
         let Some(leader) = self.leader() else { return Ok(()) };
         let record = leader.machine.record();
-        let Some(first) = record.pending.front().filter(|_| !record.recovering) else { return Ok(()) };
-        let (term, attempt, agreed, steps) = (record.term, first.attempt, record.agreed, record.pending.len());
+        let Some(first) = record.pending.front() else { return Ok(()) };
+        let (attempt, agreed, steps) = (first.attempt, record.agreed, record.pending.len());
         demand!(steps <= MOST_STEPS, Bounded, "{steps} steps are agreed and not committed");
-        let paused_until = self.world.seats[leader.seat].paused_until;
-        let before = before.filter(|it| (it.term, it.attempt) == (term, attempt) && paused_until < it.since);
-        let mut oldest = before.unwrap_or(OldestPending { term, attempt, since: now, closed_at: None });
+        let before = before.filter(|it| it.attempt == attempt);
+        let mut oldest = before.unwrap_or(OldestPending { attempt, since: now, closed_at: None });
         let kept = &record.commit.kept;
         let is_unsaved = |step: Step| kept.policy.wants(step) && kept.of_step(step).is_none();
         let is_keeping = kept.policy.every > 0 && (record.commit.step.0..agreed.0).map(Step).any(is_unsaved);

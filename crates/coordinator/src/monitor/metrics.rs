@@ -64,7 +64,7 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals, scala
     // A standby would report zeros for these, and set off alarms.
     if status.leading {
         let failing = status.hosts.iter().filter(|host| host.disk_failing).count();
-        gauge("since_commit_seconds", "Since the last commit or takeover", status.since_commit_ms as f64 / 1e3);
+        gauge("since_commit_seconds", "Since the last commit", status.since_commit_ms as f64 / 1e3);
         gauge("commit_lag_seconds", "The age of the oldest step that is not saved", status.commit_lag_ms as f64 / 1e3);
         gauge(
             "commit_lag_steps",

@@ -16,6 +16,7 @@ use crate::message::{Reachable, Report, ToHost, ToLeader};
 impl Host {
     pub fn handle_message(&mut self, now: Time, link: Link, message: ToHost) {
         self.cx.now = self.clock.advance(now);
+        self.ages.handle_time(now);
         let leads = self.cx.leader == Some(link);
         if leads {
             if self.cx.since(self.last_heard) >= copying::MISSES_LEADER_AFTER {
@@ -27,7 +28,8 @@ impl Host {
             self.hold_timeouts_until_end();
         }
         match message {
-            ToHost::Welcome { record, store, is_in_herd } => {
+            ToHost::Welcome { record, store, is_in_herd, ages } => {
+                self.ages.merge(ages);
                 self.supply.handle_welcome(is_in_herd);
                 self.handle_welcome(link, *record, store);
             }

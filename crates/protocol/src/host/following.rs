@@ -62,6 +62,7 @@ impl Host {
             has_followed: job.job.is_some(),
             state: (job.job.is_some() && !is_known).then(|| Box::new(job.clone())),
             held: self.supply.held(self.cx.committed.step).chain(self.voted_attempt()).collect(),
+            ages: self.ages.report(),
             applied: self.workers.values().filter_map(Worker::applied).max(),
             has_state_in_doubt: self.workers.values().any(Worker::is_in_doubt),
             has_workers: (self.starting > 0 && !self.is_attached_to)
@@ -123,7 +124,7 @@ impl Host {
         self.witness.keep_older_state(&mut self.cx);
         self.witness.follow(&mut self.cx);
         (self.roster_sent, self.crew.1) = (None, self.cx.job.epoch());
-        self.are_digests_due = true;
+        self.is_newly_welcomed = true;
         self.follow_record();
         self.send_heartbeat();
         self.evaluations.handle_welcome(&mut self.cx);
@@ -171,12 +172,14 @@ impl Host {
         self.witness.handle_committed();
         let before = std::mem::replace(&mut self.cx.committed, self.cx.job.commit.clone());
         self.supply.handle_committed(&self.cx, &before);
+        self.ages.follow(&self.cx.job, self.cx.committed.state());
         self.trim();
         self.archive_hashes();
         self.tend_workers();
     }
 
     pub(super) fn follow_record(&mut self) {
+        self.ages.follow(&self.cx.job, self.cx.committed.state());
         self.follow_reserve();
         self.follow_shared_reserve();
         kept_slices::release_unneeded(&mut self.cx);

@@ -19,11 +19,13 @@ impl Host {
         let silent = self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.silence(self.cx.now)?)));
         let flushing = self.workers.iter().filter(|(_, worker)| worker.is_held_by_saving());
         self.evaluations.retain(|serial| self.workers.contains_key(serial));
+        let is_first = std::mem::take(&mut self.is_newly_welcomed);
         let mut beat = Heartbeat {
             excused: self.evaluations.excused(&self.cx, &self.crew.0),
             flushing: flushing.map(|(serial, _)| *serial).collect(),
             silent: silent.collect(),
-            archive_digests: std::mem::take(&mut self.are_digests_due).then(|| self.archive.digests()),
+            archive_digests: is_first.then(|| self.archive.digests()),
+            ages: is_first.then(|| self.ages.report()),
             lease: self.supply.lease,
             reads_snapshot: self.supply.reads_snapshot(),
             synced_snapshot: self.witness.synced_snapshot(),

@@ -11,6 +11,7 @@ use crate::job_state::JobState;
 use crate::lineage::{Ballot, Fence};
 use crate::piece::PieceKey;
 use crate::reserve::{KeptReserve, Reserve};
+use crate::step_ages::AgeReport;
 use crate::transfer::Moved;
 use crate::{AttemptId, JobId, Step};
 
@@ -74,6 +75,7 @@ pub struct Inventory {
     pub state: Option<Box<JobState>>,
     /// The attempts whose results it holds in memory, of steps that it doesn't know to be committed.
     pub held: Vec<AttemptId>,
+    pub ages: AgeReport,
     /// The newest step in the state of one of its workers.
     pub applied: Option<Step>,
     /// As in `Roster`.

@@ -16,6 +16,7 @@ use crate::membership::HostInfo;
 use crate::piece::ObjectName;
 use crate::plan::Plan;
 use crate::saved::Extent;
+use crate::step_ages::AgeReport;
 use crate::tensor::Key;
 use crate::{AttemptId, Serial, Step};
 
@@ -41,6 +42,7 @@ pub enum ToHost {
         store: Option<String>,
         /// The host asks for relays before it downloads the snapshot.
         is_in_herd: bool,
+        ages: AgeReport,
     },
     Entry(Entry),
     /// For the host's [`Uplink`](crate::delegation::Uplink).

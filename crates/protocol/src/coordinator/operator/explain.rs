@@ -1,6 +1,7 @@
 //! Why the job isn't moving, and the rest of what an operator is shown.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use super::view::{LeaderView, RoleView, View};
 use crate::clock::ms;
@@ -35,6 +36,8 @@ pub fn status(cx: &Context, view: &View) -> Status {
     // The ledger names a snapshot a moment before it is committed and `instep export` can have it.
     let snapshot = leader.and(cx.committed.snapshot.as_ref()).or(job.commit.snapshot.as_ref());
     let is_exchanging = cx.fleet.iter().any(|peer| peer.beat.stage == Stage::Network);
+    // A standby hears of no commit.
+    let age_ms = |age: Duration| if view.has_office() { age.as_millis() as u64 } else { 0 };
     Status {
         job: job.job.map(|job| job.to_string()),
         generation: job.commit.id.generation,
@@ -49,7 +52,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         leader: view.leader_address(cx),
         leading: view.has_office(),
         page: None,
-        since_commit_ms: leader.map_or(0, |leader| cx.since(leader.durability.last_commit).as_millis() as u64),
+        since_commit_ms: age_ms(cx.ages.since_commit()),
         since_step_ms: leader.map_or(0, |leader| cx.since(leader.timing.last_agreed).as_millis() as u64),
         data_lost: holdup.as_ref().is_some_and(|holdup| holdup.data_lost),
         awaited: holdup.as_ref().map(|holdup| holdup.awaited),
@@ -89,7 +92,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         removals: view.removals.recent(cx.now),
         removals_by_cause: view.removals.by_cause.clone(),
         scalars: leader.iter().flat_map(|leader| leader.timing.scalars.iter().cloned()).collect(),
-        commit_lag_ms: leader.map_or(0, |leader| leader.durability.window.lag(cx.now).as_millis() as u64),
+        commit_lag_ms: age_ms(cx.ages.commit_lag()),
         network: NetworkCounts::default(),
         steps: leader.iter().flat_map(|leader| leader.timing.steps.iter().cloned()).collect(),
     }
@@ -176,7 +179,7 @@ fn are_all_lost(cx: &Context, leader: &LeaderView) -> bool {
 
 fn awaited(cx: &Context, leader: &LeaderView) -> Option<Holdup> {
     let job = &cx.job;
-    let is_behind = leader.durability.window.lag(cx.now) >= ms(2_000);
+    let is_behind = cx.ages.commit_lag() >= ms(2_000);
     let is_stalled = is_behind || cx.since(leader.timing.last_agreed) >= ms(500) || leader.durability.pauses_steps();
     let saving = is_stalled.then(|| leader.durability.holdup(cx)).flatten();
     if job.commit.snapshot.is_none() && (leader.snapshots.is_taking() || leader.snapshots.failures > 0) {

@@ -21,6 +21,7 @@ use crate::commit::CommitRecord;
 use crate::departure::KeepReason;
 use crate::job_state::JobState;
 use crate::message::{Sink, ToHost};
+use crate::step_ages::StepAges;
 use crate::{HostId, JobId, Time};
 
 /// Messages of a process that has ended may still arrive for this long.
@@ -33,6 +34,8 @@ pub struct Context {
     pub job: JobState,
     /// The newest record that this term has committed. It is blank until the term's fence is committed.
     pub committed: Arc<CommitRecord>,
+    /// They outlive a term.
+    pub ages: StepAges,
     pub store_health: StoreHealth,
     pub store_calls: StoreCalls,
     pub migration: Migration,
@@ -71,6 +74,11 @@ impl Context {
     /// The writes that count. With a store, host disks are only a cache.
     pub fn sink(&self) -> Sink {
         if self.config.store.is_some() { Sink::Store } else { Sink::Disk }
+    }
+
+    /// For a leader whose term has begun. A starting one must not forget ages, since its ledger may lack their steps.
+    pub fn follow_ages(&mut self) {
+        self.ages.follow(&self.job, self.committed.state());
     }
 
     /// Sends a request, and repeats it until it has an answer that is not a failure.

@@ -5,9 +5,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use crate::Step;
 use crate::clock::ms;
 use crate::saved::AgreedStep;
-use crate::{Step, Time};
 
 const LONGEST: Duration = ms(10_000);
 /// A step may have to wait for the snapshot that is being saved, and then for its own.
@@ -46,7 +46,6 @@ impl Bounds {
 #[derive(Clone, Copy, Debug)]
 struct Entry {
     step: Step,
-    agreed: Time,
     bytes: u64,
 }
 
@@ -54,23 +53,18 @@ struct Entry {
 pub struct Window(VecDeque<Entry>);
 
 impl Window {
-    pub fn push(&mut self, now: Time, step: &AgreedStep) {
-        self.0.push_back(Entry { step: step.step, agreed: now, bytes: step.bytes() });
+    pub fn push(&mut self, step: &AgreedStep) {
+        self.0.push_back(Entry { step: step.step, bytes: step.bytes() });
     }
 
     pub fn handle_committed(&mut self, step: Step) {
         self.0.retain(|entry| entry.step > step);
     }
 
-    /// How long the oldest step has waited for its commit.
-    pub fn lag(&self, now: Time) -> Duration {
-        self.0.front().map_or(Duration::ZERO, |oldest| now.saturating_sub(oldest.agreed))
-    }
-
-    /// Whether this step may be agreed now. An empty window takes a step of any size.
-    pub fn has_room(&self, now: Time, step: &AgreedStep, bounds: Bounds) -> bool {
+    /// Whether this step may be agreed, if the oldest has waited `lag` for its commit. An empty window takes a step of any size.
+    pub fn has_room(&self, lag: Duration, step: &AgreedStep, bounds: Bounds) -> bool {
         let bytes = self.0.iter().map(|entry| entry.bytes).fold(step.bytes(), u64::saturating_add);
-        self.0.is_empty() || (self.lag(now) < bounds.longest && bytes <= bounds.most_bytes && self.0.len() < MOST_STEPS)
+        self.0.is_empty() || (lag < bounds.longest && bytes <= bounds.most_bytes && self.0.len() < MOST_STEPS)
     }
 }
 
@@ -87,7 +81,7 @@ mod tests {
     fn it_is_bounded_in_time_and_in_bytes_and_holds_one_step_of_any_size() {
         let (mut window, bounds) = (Window::default(), Bounds::of_log(None, 0));
         assert!(window.has_room(ms(0), &step(1, 5_000), bounds));
-        window.push(ms(0), &step(1, 300));
+        window.push(&step(1, 300));
         assert!(window.has_room(ms(9_999), &step(2, 200), bounds));
         assert!(!window.has_room(ms(9_999), &step(2, 300), bounds));
         assert!(!window.has_room(ms(10_000), &step(2, 0), bounds));
@@ -100,7 +94,7 @@ mod tests {
         let fitting = |mebibytes, bounds| {
             let mut window = Window::default();
             while window.has_room(ms(0), &step(0, mebibytes), bounds) {
-                window.push(ms(0), &step(0, mebibytes));
+                window.push(&step(0, mebibytes));
             }
             window.0.len()
         };

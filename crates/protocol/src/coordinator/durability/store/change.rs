@@ -222,8 +222,8 @@ impl PendingChange {
         Some(self)
     }
 
-    /// The closing record, if it may follow the newest record. `lag` is the age of the oldest step that is only agreed.
-    pub fn closing_update(&self, cx: &Context, lag: Duration) -> Option<CommitUpdate> {
+    /// The closing record, if it may follow the newest record.
+    pub fn closing_update(&self, cx: &Context) -> Option<CommitUpdate> {
         let has_everything = match &self.stage {
             Stage::Testing(_)
             | Stage::Gathering(_)
@@ -239,7 +239,7 @@ impl PendingChange {
         };
         // The next term saves the steps that are left. It would commit one that members wait for without looking at the
         // new place, since the old one was found sound before the step was agreed.
-        let pending = &cx.job.pending;
+        let (pending, lag) = (&cx.job.pending, cx.ages.commit_lag());
         let is_drained = pending.is_empty() || (lag >= DRAINING && !pending.iter().any(|step| step.finishes.commit));
         let is_settled = is_drained && cx.committed.id == cx.job.commit.id;
         let store = StoreChange::Move(self.url.as_deref().map(store_name));
