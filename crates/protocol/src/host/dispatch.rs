@@ -122,6 +122,7 @@ impl Host {
                 self.cx.send(ToLeader::Signatures(known.map(|listing| listing.signature.clone()).collect()));
             }
             ToHost::ResultHash(result) => self.check_learners(result),
+            ToHost::ConfirmedHash(attempt, hash) => self.handle_confirmed_hash(attempt, hash),
             ToHost::ReleaseOlderState => self.release_older_state(),
             ToHost::HoldFrom(step) => self.hold_from(step),
             ToHost::KeepSnapshots(ids) => self.exported = Some((ids, self.cx.now)),

@@ -182,4 +182,6 @@ pub enum ToHost {
     Evaluation(Serial, EvaluationId, EvaluationReply),
     /// A learner reads the pieces from this step on, although a record may release them. Repeated while that holds.
     HoldFrom(Option<Step>),
+    /// The hash of this attempt's result, or `None` if only a further step or a replay can show it.
+    ConfirmedHash(AttemptId, Option<u64>),
 }

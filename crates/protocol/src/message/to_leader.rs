@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{CopyError, CopyId, Heartbeat, Inventory, PieceList, Reachable, Report, Roster, Sink, SnapshotReport};
 use crate::AttemptId;
-use crate::audit::Audit;
+use crate::audit::{Audit, Hashes};
 use crate::commit::{CommitRecord, RecordId, ResultHash};
 use crate::evaluation::EvaluationRequest;
 use crate::job_state::Replay;
@@ -97,4 +97,6 @@ pub enum ToLeader {
     Evaluate(crate::Serial, Option<EvaluationRequest>),
     /// The newest commit record counts on these copies, and the host's disk lacks them. It is repeated while that holds.
     LostCopies(Vec<crate::lost_copy::LostCopy>),
+    /// This worker waits in `flush` with these hashes of the attempt's whole result. Answered with `ToHost::ConfirmedHash`.
+    Confirm(AttemptId, crate::Serial, Hashes),
 }

@@ -219,7 +219,11 @@ impl Leader {
             ToLeader::HashedAll(attempt) => peer.handle_hashed_result(attempt),
             ToLeader::HashedLater(attempt, audit) => self.result_hashes.handle_hashed_later(&cx.job, attempt, &audit),
             ToLeader::Hashed { attempt, audit, replays, sum } => {
-                self.result_hashes.handle_hashed(cx, attempt, audit, replays, sum)
+                self.result_hashes.handle_hashed(cx, attempt, audit, replays, sum);
+                self.result_hashes.answer_flushes(cx, false);
+            }
+            ToLeader::Confirm(attempt, serial, hashes) => {
+                self.result_hashes.handle_flush(cx, attempt, crate::WorkerId { host, serial }, hashes)
             }
         }
     }
@@ -270,6 +274,7 @@ impl Leader {
             self.snapshots.cancel(cx);
         }
         self.result_hashes.handle_tick(cx, &self.failed_downloads);
+        self.result_hashes.answer_flushes(cx, true);
         let is_in_doubt = self.result_hashes.is_dispute_due(cx, true) || self.result_hashes.awaits_spare(cx);
         if !(is_in_doubt && self.is_saving_newest(cx)) {
             let hash = self.newest_result_hash(cx);

@@ -16,18 +16,20 @@
 //! | of that member and of every spare differ | a dispute, if the saved data can rebuild the state |
 
 mod belief;
+mod flushes;
 mod replaying;
 mod sole_voter;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use self::flushes::Flushes;
 use super::lone_replay::LoneReplay;
 use super::returning_members::ReturningMembers;
 use super::second_opinion;
 use super::tie::TieRead;
 use super::unconfirmed_result::TrialRead;
-use crate::audit::{Audit, Coverage, Finding, SMALL_STATE_BYTES};
+use crate::audit::{Audit, Coverage, Finding, SMALL_STATE_BYTES, veterans};
 use crate::clock::ms;
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
@@ -83,6 +85,7 @@ pub struct ResultHashes {
     later: Audit,
     /// Those differ, no majority decides, and no worker may drop its state, since it may have the only right one.
     is_contested: bool,
+    flushes: Flushes,
 }
 
 impl ResultHashes {

@@ -1,6 +1,6 @@
 //! The way to a replay of the newest step: the trial read, the wait for another worker, and when the replay is due.
 
-use super::{ResultHashes, awaits_snapshot};
+use super::{ResultHashes, awaits_snapshot, veterans};
 use crate::coordinator::Context;
 use crate::coordinator::integrity::lone_replay::LoneReplay;
 use crate::coordinator::integrity::second_opinion;
@@ -119,8 +119,4 @@ impl ResultHashes {
         let is_contradicted = self.is_contested || !self.replays.is_empty() || self.audit.is_contradictory();
         if is_contradicted { Cause::Dispute } else { Cause::Unconfirmed }
     }
-}
-
-fn veterans(job: &JobState) -> impl Iterator<Item = WorkerId> {
-    job.membership.workers().filter(|worker| !job.newcomers.contains(worker))
 }
