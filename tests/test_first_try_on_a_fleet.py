@@ -207,10 +207,6 @@ def test_a_state_that_a_loop_without_steps_has_saved_needs_no_flag_after_a_faile
     assert sums(cluster) == [0, 30]
 
 
-@pytest.mark.xfail(
-    reason="SIGTERM and SIGKILL look the same from a user as from a preemption",
-    raises=pytest.RaisesExc(AssertionError, match="assert 30 not in"),
-)
 @pytest.mark.parametrize("how", ["kill", "terminate"])
 def test_a_first_try_that_is_ended_like_a_preempted_one_is_not_trained_from(cluster, how):
     cluster.coordinator(store=cluster.store())
@@ -222,3 +218,14 @@ def test_a_first_try_that_is_ended_like_a_preempted_one_is_not_trained_from(clus
     first.wait()
     cluster.host(train, 1, {"rate": 1}).wait()
     assert 30 not in sums(cluster)
+
+
+def test_a_host_that_has_run_beside_the_first_needs_no_flag_once_that_is_lost(cluster):
+    cluster.coordinator(store=cluster.store(), min_workers=3)
+    first = cluster.host(train, 1, {"rate": 10})
+    cluster.wait_events("joined")
+    second = cluster.host(train)
+    cluster.wait_events("joined", 2)
+    first.kill()
+    cluster.finish(second, cluster.host(train, 2))
+    assert sums(cluster) == [30, 30, 30]

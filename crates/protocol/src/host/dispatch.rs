@@ -164,6 +164,7 @@ impl Host {
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
             }
             ToHost::Tied { serial, step, hash } => self.handle_tied(serial, step, hash),
+            ToHost::FirstStateIsHeld => self.join_first_try(),
             ToHost::FailedFirstTry(serials) => self.refuse_first_state(serials),
             ToHost::StateChanged(serials) => {
                 self.changed_state_at = Some(self.cx.now);

@@ -200,10 +200,18 @@ impl JobState {
         self.wrong_after == Some(self.last_agreed)
     }
 
-    /// Whether a worker has failed before step 1, so that a later one may bring a mended initial state. That is recorded
+    /// Whether the first try has ended before step 1, so that a later worker may bring a mended initial state. That is recorded
     /// like a change after step 0. See `host/workers/first_try.rs`.
     pub fn has_failed_first_try(&self) -> bool {
         self.is_at_its_beginning() && self.has_changed_state()
+    }
+
+    /// Whether the job has only the initial state that a worker gave it. A fork's state is a result, and so is one that a loop
+    /// without steps has left, or that an operator has gone back to.
+    pub fn has_untrained_state(&self) -> bool {
+        let commit = &self.commit;
+        let is_result = (self.finished && !self.stopped) || commit.result_hash.is_some() || commit.origin.is_some();
+        self.is_at_its_beginning() && commit.snapshot.is_some() && !is_result
     }
 
     /// Whether no step has been agreed on top of the initial state.

@@ -86,6 +86,8 @@ pub struct Roster {
     pub wrong_program_after: Option<AttemptId>,
     /// Set while `JobState::has_changed_state` holds.
     pub exempt: Option<Exempt>,
+    /// Set while `JobState::has_untrained_state` holds, unless the host is leaving or has no program.
+    pub first_state: Option<FirstState>,
     /// While `JobState::wants_second_opinion` holds: the worker that is nearest to giving one, unless it has answered.
     pub second_opinion: Option<SecondOpinion>,
 }
@@ -99,6 +101,16 @@ pub enum SecondOpinion {
     Loading,
     /// It has the state after this step.
     Reached(Step),
+}
+
+/// What a host has to do with the job's saved initial state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FirstState {
+    /// Its workers may go on from it.
+    Held,
+    /// It has come later, and has yet to compare its program's own state.
+    Unknown,
+    Differs,
 }
 
 /// The workers that may take the next step although a loop has changed the state.

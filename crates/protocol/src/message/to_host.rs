@@ -184,4 +184,6 @@ pub enum ToHost {
     HoldFrom(Option<Step>),
     /// The hash of this attempt's result, or `None` if only a further step or a replay can show it.
     ConfirmedHash(AttemptId, Option<u64>),
+    /// A host that holds the job's initial state is alive, so this one is part of the same try.
+    FirstStateIsHeld,
 }

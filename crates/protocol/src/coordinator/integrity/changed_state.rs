@@ -12,11 +12,12 @@
 //! | exists nowhere | every worker gets the error, also those that come later |
 //!
 //! Some mistakes, such as a GAN's, show only after several steps of one process. Having taken the last step then exempts nobody.
-//! A worker's failure before step 1 is handled in the same way. `host/workers/first_try.rs` says who is exempt then.
+//! A first try that ends before step 1 is handled in the same way. `host/workers/first_try.rs` says who is exempt then.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use super::first_state::LateHosts;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::Peer;
@@ -36,6 +37,7 @@ pub struct ChangedState {
     reported_wrong: Option<AttemptId>,
     /// The workers that are alive and have been sent the error.
     told: BTreeSet<WorkerId>,
+    late_hosts: LateHosts,
 }
 
 impl ChangedState {
@@ -69,6 +71,9 @@ impl ChangedState {
         }
         if !tick {
             return None;
+        }
+        if self.late_hosts.handle_tick(cx) {
+            return Some(Body::StateChanged);
         }
         if !is_blocking(cx) || cx.job.is_over() {
             self.told.clear();
@@ -120,7 +125,7 @@ pub fn is_blocking(cx: &Context) -> bool {
 pub fn cause(cx: &Context) -> String {
     match cx.job.agreed {
         step if cx.job.is_at_its_beginning() => {
-            format!("a worker has failed before step {}, or was stopped there", step.next())
+            format!("a worker has failed before step {}, or every host has stopped there", step.next())
         }
         step if cx.job.is_program_wrong() => {
             format!("a worker has found a mistake in the program after step {step}")
@@ -133,8 +138,8 @@ pub fn cause(cx: &Context) -> String {
 pub fn describe(cx: &Context) -> String {
     let step = cx.job.agreed;
     if cx.job.has_failed_first_try() {
-        return "a host that may go on from the saved initial state, since a worker has failed before step 1, or was \
-                stopped there. If the program's own state differs, start it with `instep run --mended 0`, or create a new job"
+        return "a host that may go on from the saved initial state, since a worker has failed before step 1, or every \
+                host has stopped there. If the program's own state differs, start it with `instep run --mended 0`, or create a new job"
             .into();
     }
     format!("a mended program, since {}. Start it with `instep run --mended {step}`", cause(cx))

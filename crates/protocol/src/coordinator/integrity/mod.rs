@@ -2,6 +2,7 @@
 
 pub mod archive_copies;
 pub mod changed_state;
+mod first_state;
 pub mod healing;
 mod lone_replay;
 pub mod newest_hash;

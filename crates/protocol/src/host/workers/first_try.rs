@@ -1,11 +1,12 @@
-//! The saved initial state of a job whose first try has ended before step 1, and not by a preemption.
+//! The saved initial state of a job whose first try has ended before step 1.
 //!
 //! The user may mend the program and start it again with other weights or settings, which that state would replace in
-//! silence. It can't be dropped, since it may be the only copy of pretrained weights. So the failure is recorded like a
+//! silence. It can't be dropped, since it may be the only copy of pretrained weights. A signal looks the same from a user as from
+//! a preemption. So a worker's failure, or [the loss of every host](crate::message::FirstState), is recorded like a
 //! change after step 0 (`coordinator/integrity/changed_state.rs`), and some member must then be on a host that is *exempt*:
 //!
-//! - it was part of the job before the failure was recorded, so it runs the same program. Under `--attach` that holds only
-//!   while it has a worker, since the next may be any program;
+//! - it was there before the state was saved, or has run beside an exempt host before that record, so it runs the same
+//!   program. Under `--attach` that holds only while it has a worker, since the next may be any program;
 //! - its worker with `LOCAL_RANK` 0 has the very state that was saved; or
 //! - it was started with `--mended 0`.
 //!
@@ -16,16 +17,17 @@ use std::collections::BTreeSet;
 use super::Worker;
 use crate::host::Host;
 use crate::local::ToWorker;
+use crate::message::FirstState;
 use crate::{Serial, Step};
 
-const REFUSAL: &str = "a worker has failed or was stopped before this job's first step, and the initial state that the job \
+const REFUSAL: &str = "a worker has failed, or every host has stopped, before this job's first step, and the initial state that the job \
     saved then is not this program's. Training from it would ignore any new weights or settings\nhint: to go on from the saved state, start \
     a host with `instep run --mended 0`. To begin with this program's state, create a new job: give the coordinators, the \
     hosts and the store empty directories, and run `instep init`";
 
 #[derive(Clone, Debug, Default)]
 pub struct FirstTry {
-    /// The host has followed the job while it had no failed first try.
+    /// The first of the reasons above holds.
     is_of_first_try: bool,
     /// The workers that have been asked to compare their own initial state with the job's.
     asked: BTreeSet<Serial>,
@@ -69,8 +71,28 @@ impl Host {
         has_reported || job.has_failed_first_try()
     }
 
+    fn guards_first_state(&self) -> bool {
+        self.cx.job.has_untrained_state() || self.knows_of_failed_first_try()
+    }
+
+    pub(in crate::host) fn join_first_try(&mut self) {
+        self.first_try.is_of_first_try |= !self.knows_of_failed_first_try();
+        self.tend_workers();
+    }
+
+    pub(super) fn first_state(&self) -> Option<FirstState> {
+        let has_program = self.first_slot.is_some() || !self.workers.is_empty();
+        let is_leaving = self.leaving || self.departure.is_ready() || self.departure.has_notice(self.cx.now);
+        let state = match self.first_try.has_saved_state {
+            _ if self.accepts_first_state() => FirstState::Held,
+            None => FirstState::Unknown,
+            Some(_) => FirstState::Differs,
+        };
+        (self.cx.job.has_untrained_state() && has_program && !is_leaving).then_some(state)
+    }
+
     pub(super) fn follow_first_try(&mut self) {
-        if !self.knows_of_failed_first_try() {
+        if !self.guards_first_state() {
             self.first_try.is_of_first_try |= self.cx.job.job.is_some();
         } else if self.first_slot.is_none() && self.workers.is_empty() {
             self.first_try = FirstTry::default();
@@ -99,10 +121,11 @@ impl Host {
     /// Whether the worker may be given the job's state. If that depends on its own, this has the two compared.
     pub(super) fn poll_first_try(&mut self, serial: Serial, worker: &mut Worker) -> bool {
         let job = &self.cx.job;
-        if !self.knows_of_failed_first_try() || self.accepts_first_state() || worker.sent.is_some() {
+        if !self.guards_first_state() || self.accepts_first_state() || worker.sent.is_some() {
             return true;
         }
-        let has_members = !job.membership.is_empty();
+        // Only after that record does a step need an exempt member.
+        let has_members = self.knows_of_failed_first_try() && !job.membership.is_empty();
         if let Some(hash) = job.hash_after(job.commit.began_at)
             && self.may_found(worker)
             && self.first_try.asked.insert(serial)

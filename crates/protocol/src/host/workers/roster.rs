@@ -150,6 +150,7 @@ impl Host {
             changed_state_after: self.changed_state_after,
             wrong_program_after: self.wrong_program_after,
             exempt: self.exempt(),
+            first_state: self.first_state(),
             second_opinion: self.second_opinion(),
             epoch: self.crew.1,
             alive: self.workers.keys().copied().collect(),
