@@ -85,23 +85,28 @@ def test_nor_does_a_restart_within_one_run(cluster):
     assert sums(cluster) == [3 * cluster.events("joined")[0].rate]
 
 
-@pytest.mark.parametrize(("restarts", "goes_on"), [(0, True), (1, False)])
-def test_a_worker_that_is_killed_has_failed_only_if_that_happens_again(cluster, restarts, goes_on):
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_another_state_is_refused_after_a_first_try_whose_worker_was_killed(cluster, restarts):
     cluster.coordinator(store=cluster.store())
     assert cluster.host(train, 1, {"rate": 10, "trouble": "killed"}, restarts=restarts).wait() != 0
-    assert is_refused(cluster.host(train)) != goes_on
-    assert sums(cluster) == ([30] if goes_on else [])
+    assert is_refused(cluster.host(train))
+    assert sums(cluster) == []
 
 
+@pytest.mark.parametrize("is_seeded", [False, True])
 @pytest.mark.parametrize("how", ["kill", "terminate"])
-def test_the_state_of_a_first_host_that_is_preempted_is_kept(cluster, how):
+def test_the_state_of_a_first_host_that_is_preempted_is_kept(cluster, how, is_seeded):
     cluster.coordinator(store=cluster.store())
     first = cluster.host(train, 1, {"rate": 10, "waits": True})
     cluster.wait_events("joined")
     getattr(first, how)()
     cluster.flag("go")
     first.wait()
-    cluster.finish(cluster.host(train))
+    if is_seeded:
+        cluster.finish(cluster.host(train, 1, {"rate": 10}))
+    else:
+        assert is_refused(cluster.host(train))
+        cluster.finish(cluster.host(train, mended=0))
     assert sums(cluster)[-1] == 30
 
 
@@ -128,7 +133,8 @@ def test_so_is_that_of_one_whose_worker_alone_has_had_the_notice(cluster):
     first = cluster.host(train, 1, {"rate": 10, "waits": True})
     preempt_the_worker_alone(cluster)
     cluster.finish(first)
-    cluster.finish(cluster.host(train, 2))
+    assert is_refused(cluster.host(train, 2))
+    cluster.finish(cluster.host(train, 2, mended=0))
     assert sums(cluster) == [0, 30, 30]
 
 
@@ -137,7 +143,8 @@ def test_also_if_that_worker_had_attached(cluster):
     first = attach("first", rate=10, waits=True)
     preempt_the_worker_alone(cluster)
     assert first.wait() == 0
-    assert [worker.wait() for worker in [attach("second"), attach("third")]] == [0, 0]
+    assert is_refused(attach("other"))
+    assert [worker.wait() for worker in [attach("second", rate=10), attach("third", rate=10)]] == [0, 0]
     assert sums(cluster) == [0, 30, 30]
 
 
