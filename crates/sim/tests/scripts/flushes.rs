@@ -2,7 +2,7 @@
 
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToLeader;
-use instep_sim::script::{Request, Script, Setup, ms, secs};
+use instep_sim::script::{Hold, Request, Script, Setup, ms, secs};
 
 const VOUCHED: &str = "flushes that vouched for a drifted state";
 const FAILED: &str = "flushes that failed";
@@ -17,14 +17,15 @@ fn begin_step(job: &mut Script) {
 }
 
 /// Host 0's worker flushes after this step, of whose result the hashes of the `silent` hosts reach no leader.
-fn flush_without(job: &mut Script, silent: std::ops::Range<usize>) {
+fn flush_without(job: &mut Script, silent: std::ops::Range<usize>) -> Hold {
     begin_step(job);
     let step = job.ledger().agreed.next();
-    job.hold(move |request| {
+    let hashes = job.hold(move |request| {
         matches!(request, Request::ToCoordinator { host, message: ToLeader::Hashed { .. }, .. } if silent.contains(&host))
     });
     job.make_flush(0, 0);
     job.run_until("the step is applied", |job| job.applied_on(0)[0] == step);
+    hashes
 }
 
 #[test]
@@ -61,10 +62,10 @@ fn every_flush_of_a_sound_job_succeeds_also_through_a_takeover() {
 #[test]
 fn a_flush_waits_for_the_hash_of_a_member_that_is_awake() {
     fleet(2, Finish::Commit).play(|job| {
-        flush_without(job, 1..2);
+        let hashes = flush_without(job, 1..2);
         job.run_for(secs(3));
         assert_eq!(job.count("flushes") + job.count(FAILED), 0);
-        job.release_all();
+        job.release(hashes);
         job.expect_within(ms(500), "the flush succeeds", |job| job.count("flushes") == 1);
     });
 }
