@@ -110,9 +110,28 @@ fn an_older_state_stays_until_the_members_have_saved_theirs() {
     lose_the_members_of_a_restored_store(false);
 }
 
-/// An open bug: journal/bugs/1514-old-disk-is-wiped.md.
 #[test]
-#[should_panic(expected = "is lost")]
 fn so_does_one_that_takes_the_room_which_they_need() {
     lose_the_members_of_a_restored_store(true);
+}
+
+#[test]
+fn the_job_names_that_room_and_an_operator_may_give_the_older_state_up() {
+    Setup { store: true, timings: 2, ..Setup::default() }.play(|job| {
+        run_to_a_snapshot(job);
+        let backup = job.back_up_store();
+        let step = replace_the_snapshot(job);
+        let puts = job.hold(|request| matches!(request, Request::Put { .. }));
+        job.run_for(secs(1));
+        job.restore_store(&backup);
+        job.limit_store(1, true);
+        let has_older_state = |job: &Script| job.store().pieces().any(|key| key.step.0 == step);
+        job.expect_throughout(secs(30), "the older state is kept", has_older_state);
+        job.run_until_waiting_for("MB must be free");
+        job.run_until_waiting_for("older ones are kept");
+        job.decide(DecisionKind::Recover, true);
+        job.run_until("the older state is deleted", |job| !has_older_state(job));
+        job.release(puts);
+        job.settle();
+    });
 }

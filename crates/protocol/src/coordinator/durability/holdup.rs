@@ -30,6 +30,12 @@ impl Durability {
 
     /// What saving is waiting for, if anything.
     pub fn holdup(&self, cx: &Context) -> Option<Holdup> {
+        let mut holdup = self.first_holdup(cx)?;
+        holdup.reason.extend(retention::last_state::describe_full_disk(cx));
+        Some(holdup)
+    }
+
+    fn first_holdup(&self, cx: &Context) -> Option<Holdup> {
         let named = |hosts: &mut dyn Iterator<Item = HostId>| {
             some_of(hosts.map(|host| cx.fleet.name(host)).collect::<Vec<_>>().iter().map(String::as_str))
         };

@@ -20,7 +20,7 @@ pub mod disk_holds;
 pub mod disk_room;
 mod drafts;
 mod fallback;
-mod last_state;
+pub(super) mod last_state;
 mod objects;
 mod old_records;
 mod reserve;
@@ -90,7 +90,8 @@ pub fn describe_accepted_loss(cx: &Context) -> &'static str {
     match shortage(cx) {
         Some(_) => {
             "\nThe store is short of room, so --accept-data-loss deletes what earlier leaders left unfinished. That gives up \
-             any later steps that only absent hosts know of."
+             any later steps that only absent hosts know of. It deletes older states too, which are all that is left if the \
+             store lacks the newest snapshot and the members are lost before they have saved another."
         }
         None => "",
     }
