@@ -1,5 +1,7 @@
 # A stop during a move to no store
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** `instep stop` came during `instep store --none`, on a store that sometimes failed. The hosts exited without `keep this disk`, and the job left its store a second later. The move's command had not succeeded. This was seen twice in random runs. In the simulator, notices or the job's own end do the same.
@@ -10,6 +12,8 @@
 
 **Cost.** Such a move waits until the job is run again. A host may stay up to 40 s for a slow closing record, and then asks for its disk, perhaps needlessly.
 
-**What is left.** If the leader is lost just after it has sent the closing record, and before the hosts have heard of it, a host with a notice can still leave without asking for its disk. The command has not succeeded then, so the manual says to keep the old store. That has every piece, but no command takes the job back to it without the disks.
+**A leader that is lost just then.** If it had sent the closing record, and the hosts had not heard of that, a host with a notice still left without asking for its disk. So the leader now first tells every host to keep its disk,
+and sends the record only once their heartbeats acknowledge that. It tells them while the copies are made, so the move takes no longer, unless a host is silent: that is awaited for up to 10 s. The leader takes it back if the move is called off.
+A host keeps this in memory only. One that is restarted and then leaves before it has heard any leader knows only its disk's record, and the manual's advice to keep the old store until the command has succeeded covers that.
 
-**Test.** Scenario 4108 in tests/attacks, and crates/sim/tests/scripts/end_during_a_move.rs. The scripts with a held closing record and with an overtaken move fail without the fix.
+**Test.** Scenario 4108 in tests/attacks, and crates/sim/tests/scripts/end_during_a_move.rs. The scripts with a held closing record, with a lost leader and with an overtaken move fail without the fix.

@@ -51,6 +51,8 @@ pub struct Departure {
     /// The reason in the last verdict of a leader.
     told_reason: Option<KeepReason>,
     has_warned: bool,
+    /// See [`crate::message::ToHost::KeepDiskFor`].
+    pub keeps_disk_for: Option<u64>,
 }
 
 impl Departure {
@@ -187,6 +189,9 @@ impl Host {
     /// Why the disk must be kept unless a leader says otherwise.
     fn own_keep_reason(&self) -> Option<KeepReason> {
         let commit = self.witness.newest()?;
+        if commit.store.is_some() && self.departure.keeps_disk_for.is_some() {
+            return Some(KeepReason::LastCopy);
+        }
         if commit.store.is_some() {
             let job = &self.cx.job;
             let has_ended = job.has_ended() || job.is_over() || self.finished_by == Some(job.last_agreed);

@@ -186,4 +186,7 @@ pub enum ToHost {
     ConfirmedHash(AttemptId, Option<u64>),
     /// A host that holds the job's initial state is alive, so this one is part of the same try.
     FirstStateIsHeld,
+    /// The operator's decision with this id may close the store at any moment, after which the job needs the disks. `None`
+    /// takes that back. The host acknowledges it in `Heartbeat::keeps_disk_for`.
+    KeepDiskFor(Option<u64>),
 }

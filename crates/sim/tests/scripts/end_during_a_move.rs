@@ -81,6 +81,26 @@ fn hosts_wait_for_a_closing_record_that_is_on_its_way() {
 }
 
 #[test]
+fn hosts_keep_their_disks_if_the_leader_is_lost_before_they_hear_of_that_record() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        let processes = begin_move(job);
+        let closing = job.intercept("the closing record", |request| {
+            matches!(request, Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. } if record.is_closing)
+        });
+        job.release(closing);
+        job.kill_coordinator(0);
+        for host in 0..3 {
+            job.give_notice(host);
+            job.kill_worker(host, 0);
+        }
+        run_without_restarts(job, processes, 90);
+        assert!(job.store().sound_records().any(|record| record.is_closing));
+        let is_kept = |host| (0..2).any(|code| job.has_logged(&format!("m{host} exits with {code}; keep its disk")));
+        assert!((0..3).all(is_kept), "a host has left without asking for its disk");
+    });
+}
+
+#[test]
 fn a_move_that_the_jobs_end_overtakes_goes_on_when_the_job_is_run_again() {
     Setup { store: true, last_step: Some(10), ..Setup::default() }.play(|job| {
         job.run_until("the last step is agreed", |job| job.ledger().agreed.0 == 10);

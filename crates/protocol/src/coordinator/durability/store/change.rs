@@ -11,6 +11,9 @@
 //! | a store | none | the hosts have copied those objects to their disks, with as many copies as a job without a store needs, on hosts that have not said goodbye |
 //! | none | a store | nothing more: the disks keep what they have |
 //!
+//! In the second and third rows, every host must also have acknowledged that it is to keep its disk, since the leader may be
+//! lost before it can tell them of that record.
+//!
 //! In the last three rows the new term commits no step until the members have saved a snapshot in the new place. That is
 //! the ordinary repair, as after a lost store. A store that is itself lost is left by recovery, not here.
 
@@ -23,11 +26,12 @@ use crate::Step;
 use crate::clock::ms;
 use crate::commit::{CommitRecord, CommitUpdate, StoreChange, store_name};
 use crate::coordinator::durability::replication::handover;
+use crate::coordinator::shared::fleet::{Peer, VANISHED};
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::store_calls::Answered;
-use crate::coordinator::{Context, StoreRequest};
+use crate::coordinator::{Action, Context, StoreRequest};
 use crate::loss::Forecast;
-use crate::message::{Answer, Decision, DecisionKind};
+use crate::message::{Answer, Decision, DecisionKind, ToHost};
 
 /// How long agreed steps get to be committed in the old place. The operator may be leaving it because they can't be.
 const DRAINING: Duration = ms(5_000);
@@ -117,6 +121,32 @@ impl PendingChange {
         self.url.is_none() && matches!(self.stage, Stage::Closing)
     }
 
+    /// Whether the hosts' disks are to carry the job over.
+    fn needs_disks(&self) -> bool {
+        matches!(self.stage, Stage::CopyingToDisks(_) | Stage::CopyingToStore { through_disks: Some(_), .. })
+    }
+
+    /// A host that may have a copy which the closing record counts on, and that would not ask for its disk.
+    fn unwarned_host<'a>(&self, cx: &'a Context) -> Option<&'a Peer> {
+        let may_count =
+            |peer: &&Peer| peer.roster.is_some() && peer.goodbye.is_none() && cx.since(peer.heard) < VANISHED;
+        let mut hosts = cx.fleet.iter().filter(may_count);
+        self.needs_disks().then(|| hosts.find(|peer| peer.beat.keeps_disk_for != Some(self.decision)))?
+    }
+
+    /// Tells the hosts whether they are to keep their disks for a `change`, until their heartbeats show that they know.
+    pub fn warn_hosts(change: Option<&Self>, cx: &mut Context) {
+        if change.is_some_and(|it| matches!(it.stage, Stage::Closing)) {
+            return;
+        }
+        let decision = change.filter(|it| it.needs_disks()).map(|it| it.decision);
+        let untold = cx.fleet.heard(cx.now).filter(|peer| peer.beat.keeps_disk_for != decision);
+        let hosts = Vec::from_iter(untold.map(|peer| peer.info().id));
+        if !hosts.is_empty() {
+            cx.out.push_back(Action::Send(hosts, ToHost::KeepDiskFor(decision)));
+        }
+    }
+
     /// What it is waiting for.
     pub fn describe(&self, cx: &Context) -> String {
         match &self.stage {
@@ -128,9 +158,10 @@ impl PendingChange {
             }
             Stage::CopyingToStore { through_disks: Some(copier), .. } => copier.describe(cx),
             Stage::CopyingToStore { copier, .. } => copier.describe(cx),
-            Stage::CopyingToDisks(copier) if copier.is_complete_on_staying_hosts(cx) => {
-                "the last steps, to be saved on the disks".into()
-            }
+            Stage::CopyingToDisks(copier) if copier.is_complete_on_staying_hosts(cx) => match self.unwarned_host(cx) {
+                Some(peer) => format!("{}, to acknowledge that its disk must be kept", peer.info().name),
+                None => "the last steps, to be saved on the disks".into(),
+            },
             Stage::CopyingToDisks(copier) => copier.describe(cx),
             Stage::NothingToCopy | Stage::Closing if cx.committed.store.is_none() => {
                 "the last hosts, to save the record that changes the store".into()
@@ -243,7 +274,8 @@ impl PendingChange {
         let is_drained = pending.is_empty() || (lag >= DRAINING && !pending.iter().any(|step| step.finishes.commit));
         let is_settled = is_drained && cx.committed.id == cx.job.commit.id;
         let store = StoreChange::Move(self.url.as_deref().map(store_name));
-        (has_everything && is_settled).then(|| CommitUpdate { store, ..CommitUpdate::default() })
+        (has_everything && is_settled && self.unwarned_host(cx).is_none())
+            .then(|| CommitUpdate { store, ..CommitUpdate::default() })
     }
 
     /// Once a job has left its store for none, nothing could bring back the kept steps that are `uncopied`. So the `closing`
