@@ -1,6 +1,6 @@
 # A reserve was of no use once the job had dropped its hash
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** Without a store, a host was cut off before it heard the members' hash of its state, and saved a [reserve](reserve-lost-with-the-ledger.md). Much later the job's snapshot was lost, and that host came back.
 `instep recover` gave up every committed step, although the reserve was sound. Who found it was not recorded.
@@ -20,12 +20,15 @@ The reserve counts only if it has the one hash that is found. An entry that is m
 - The leader sends one page every 50 ms at most, which is 4 MB/s at most. A new host is sent 0.35 MB for each day of the job's age, and a new leader fetches as much once. After a takeover, each host may be sent the newest page again.
 - A reserve that can't be judged stays on its disk until the job's next snapshot.
 
-**Limits.** The hash is gone if no disk that had it is left, since nothing else has then seen it. That is an expected failure in `removed_member.rs`. It is never kept if a spare is missed only after more than 128 steps.
-With a new host every 10 s, copying falls behind once the archive has 200 pages. Each term begins a page, and so does every 8,192nd entry of the ledger. With steps of 10 s, 200 pages are about three months.
+**When the hash is gone.** It is gone if no disk that had it is left, and is never kept if a spare is missed only after more than 128 steps. A sound reserve then looks like a drifted one. Passing over it gives up steps
+that are almost surely right, and taking it in silence is a guess. So `instep recover` offers it as unverified, if no other state is as new. That is one of the forecast's doubts, so a command that was shown another loss fails.
+A reserve that any hash contradicts is never offered. `a_reserve_is_used_although_no_disk_that_had_its_hash_is_left` fails without this.
+
+**Limits.** With a new host every 10 s, copying falls behind once the archive has 200 pages. Each term begins a page, and so does every 8,192nd entry of the ledger. With steps of 10 s, 200 pages are about three months.
 The leader then completes one host's copy after another, so some hosts have only a part. One whole copy is enough for a recovery.
 
 **Attempts that failed.**
-- `instep recover` took an uncompared reserve as a last resort. With a drift, the drifted state became the job's.
+- `instep recover` took an uncompared reserve as a last resort, and did not say so. With a drift, the drifted state became the job's.
 - The manifest kept all of the hashes. That adds 0.4 MB a day to the ledger, and to the record that every host syncs for each step.
 - Each host kept only the hashes that it had seen itself. On a spot fleet, the surviving host has usually come after the hash was dropped.
 

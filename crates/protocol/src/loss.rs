@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::commit::CommitRecord;
 use crate::{AttemptId, JobId, Step};
 
-/// A reason to think that there are committed steps which the chosen commit record lacks.
+/// A reason to think that going on would cost more than the steps that are known to be lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Doubt {
     /// Another history has committed steps too.
@@ -16,6 +16,8 @@ pub enum Doubt {
     DamagedRecord,
     /// Hosts that may have gone on are away.
     AbsentHosts,
+    /// The job would go on from a reserve that no hash can check, and whose worker may have drifted.
+    UnverifiedState,
 }
 
 /// What going on would cost.
@@ -26,7 +28,7 @@ pub struct Loss {
     pub had: Option<Step>,
     /// The step that the job would go on after. `None` is the very beginning.
     pub kept: Option<Step>,
-    /// Why there may be later steps than `had`, which would be given up too.
+    /// Why there may be later steps than `had`, which would be given up too, or why the state after `kept` may be wrong.
     pub doubts: BTreeSet<Doubt>,
     /// The job gives up a store, and with it each [kept step](crate::kept) that has no copy elsewhere.
     #[serde(default)]

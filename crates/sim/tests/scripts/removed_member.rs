@@ -1298,9 +1298,7 @@ fn a_starting_leader_repeats_an_order_that_was_ignored() {
     });
 }
 
-/// A limit: journal/bugs/reserve-whose-hash-was-dropped.md.
 #[test]
-#[should_panic(expected = "is lost")]
 fn a_reserve_is_used_although_no_disk_that_had_its_hash_is_left() {
     with_short_steps().play(|job| {
         let step = leave_for_long(job, false);

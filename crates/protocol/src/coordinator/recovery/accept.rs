@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 
 use super::Recovery;
 use super::plan::{IF_GONE, IF_NEW, wait};
+use super::reserve::Finding;
 use super::salvage::{alternatives, newest_in_memory, other_history, reach};
 use super::search::Search;
 use crate::commit::{CommitRecord, store_name};
@@ -47,6 +48,8 @@ struct Salvaged {
     is_unreplayable: bool,
     /// No state of the chosen history is left, and this is of another.
     is_of_other_history: bool,
+    /// The record's snapshot is a reserve that no hash can check.
+    is_unverified: bool,
 }
 
 impl Salvaged {
@@ -76,7 +79,8 @@ impl Recovery {
             return self.end(cx, id, Answer::Refused(why));
         }
         let salvaged = self.salvage(cx, id, chosen, store)?;
-        let doubts = overruled.iter().map(|(doubt, _)| *doubt).collect();
+        let unverified = salvaged.is_unverified.then_some(Doubt::UnverifiedState);
+        let doubts = overruled.iter().map(|(doubt, _)| *doubt).chain(unverified).collect();
         let kept = salvaged.kept_of_chosen();
         let gives_up_a_store = cx.decisions.gives_up_store() && chosen.store.is_some();
         let at_risk = BTreeSet::from_iter(chosen.kept.iter().filter(|_| gives_up_a_store).map(|it| it.step));
@@ -230,8 +234,13 @@ impl Recovery {
         let last_kept = self.held_steps(cx, chosen).last().map_or(chosen.step, |last| last.step);
         let ours = ours.filter(|answer| answer.applied <= Some(last_kept));
         let in_memory = ours.filter_map(|answer| newest_in_memory(chosen, answer)).max();
-        let mut best =
-            Salvaged { record: chosen.clone(), kept: in_memory, is_unreplayable: false, is_of_other_history: false };
+        let mut best = Salvaged {
+            record: chosen.clone(),
+            kept: in_memory,
+            is_unreplayable: false,
+            is_of_other_history: false,
+            is_unverified: false,
+        };
         if in_memory.is_some() && in_memory == chosen.state() {
             return Ok(best);
         }
@@ -241,7 +250,8 @@ impl Recovery {
         let limit = replay_limit(cx, chosen).filter(|_| !self.may_replay_again());
         let named = self.newest_state(cx, chosen).reserve.clone();
         let have_archives_answered = self.seek_in_archives(cx, chosen);
-        let hosts_reserves = [self.hosts_reserves(cx, chosen), self.shared_reserves(cx, chosen)].concat();
+        let hosts_reserves = self.all_reserves(cx, chosen, Finding::Sound);
+        let unverified = self.all_reserves(cx, chosen, Finding::Unverified);
         let search = self.search.get_or_insert_with(|| Search::begin(decision, chosen, store));
         let searching = || wait(Awaited::Answers, "the hosts and the store, to check every piece that they hold");
         search.seek(chosen);
@@ -297,6 +307,12 @@ impl Recovery {
                 best = Salvaged { record, kept, ..best };
             }
         }
+        for record in unverified.iter().filter_map(|reserve| reserve.in_place_of(chosen)) {
+            let kept = reach(&record, &search.found, limit);
+            if kept > best.kept {
+                best = Salvaged { record, kept, is_unverified: true, ..best };
+            }
+        }
         if best.kept.is_none() {
             let sighted = self.sightings.of(chosen.job).map(|sighting| (&sighting.record, sighting.committed));
             let all = sighted.chain(search.older.values().rev().map(|record| (record, record.confirmed)));
@@ -348,6 +364,14 @@ fn describe(loss: &Loss, salvaged: &Salvaged, overruled: &Overruled, is_accepted
             format!("The job {goes_on} after {from}, the newest that is known to be committed.")
         }
     };
+    if salvaged.is_unverified {
+        report.push_str(
+            "\nThat state is unverified: one worker has saved it, and no hash is left to show that this worker had not drifted.",
+        );
+    }
+    if salvaged.is_unverified && !is_accepted {
+        report.push_str(" To do without it, stop the hosts that have it, and run this command again.");
+    }
     if is_unreplayable {
         report.push_str("\nThe workers that last tried could not replay those steps with the saved hashes.");
     }

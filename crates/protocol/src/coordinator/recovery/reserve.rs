@@ -22,6 +22,14 @@ use crate::reserve::Reserve;
 use crate::saved::Manifest;
 use crate::{HostId, Step};
 
+/// What the job's hashes say of a reserve that none of them contradicts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Finding {
+    Sound,
+    /// The members' hash of its step is no longer kept anywhere.
+    Unverified,
+}
+
 impl Recovery {
     /// The hosts that are alive, and what each has said about a reserve.
     fn reserve_statuses<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = (HostId, &'a ReserveStatus)> {
@@ -84,35 +92,48 @@ impl Recovery {
         self.reserve_copies.handle_copied(cx, host, id, error);
     }
 
-    /// The reserves that the hosts have saved on the history of `commit`, whether or not a ledger names them.
+    /// The sound reserves that the hosts have saved on the history of `commit`, whether or not a ledger names them.
     pub(super) fn hosts_reserves(&self, cx: &Context, commit: &CommitRecord) -> Vec<Reserve> {
+        self.judged(cx, commit, self.own_reserves(cx, commit), Finding::Sound)
+    }
+
+    /// The reserves with this finding, with those that are spread over several disks. Only a search shows whether one is whole.
+    pub(super) fn all_reserves(&self, cx: &Context, commit: &CommitRecord, finding: Finding) -> Vec<Reserve> {
+        let shared = self.answers.values().filter_map(|answer| answer.shared_reserve.as_ref());
+        let mut all = self.own_reserves(cx, commit);
+        all.extend(shared.filter(|it| it.is_of(commit)).filter_map(|it| it.reserve.beside(commit)));
+        self.judged(cx, commit, all, finding)
+    }
+
+    fn own_reserves(&self, cx: &Context, commit: &CommitRecord) -> Vec<Reserve> {
         let saved = self.answers.values().filter_map(|answer| {
             let ReserveStatus::Saved(reserve) = &answer.reserve else { return None };
             reserve.beside(commit).filter(|_| self.is_on_history(cx, answer, commit, Some(reserve.snapshot.step)))
         });
         let is_proved = |descent: &Descent| self.answers.values().any(|it| it.descents.get(descent) == Some(&true));
         let old = self.old_reserves(commit).filter(|(_, descent)| is_proved(descent));
-        self.sound_reserves(cx, commit, saved.chain(old.filter_map(|(reserve, _)| reserve.beside(commit))))
+        saved.chain(old.filter_map(|(reserve, _)| reserve.beside(commit))).collect()
     }
 
-    /// The same for those that are spread over several disks. Only a search shows whether one is whole.
-    pub(super) fn shared_reserves(&self, cx: &Context, commit: &CommitRecord) -> Vec<Reserve> {
-        let shared = self.answers.values().filter_map(|answer| answer.shared_reserve.as_ref());
-        self.sound_reserves(cx, commit, shared.filter(|it| it.is_of(commit)).filter_map(|it| it.reserve.beside(commit)))
-    }
-
-    /// Those that no hash refutes.
-    fn sound_reserves(&self, cx: &Context, commit: &CommitRecord, all: impl Iterator<Item = Reserve>) -> Vec<Reserve> {
-        let newest = self.newest_state(cx, commit);
+    fn judged(&self, cx: &Context, commit: &CommitRecord, all: Vec<Reserve>, wanted: Finding) -> Vec<Reserve> {
         // The ledger may be older than `commit`, or empty.
         let on_disks = JobState { commit: Arc::new(commit.clone()), ..JobState::default() };
-        let is_sound = |reserve: &Reserve| !reserve.is_refuted_by(newest) && !reserve.is_refuted_by(&on_disks);
-        let compared = all.map(|reserve| {
+        let records = [self.newest_state(cx, commit), &on_disks];
+        let judge = |reserve: Reserve| {
             let archived = self.answers.values().filter_map(|it| it.archived_hashes.get(&reserve.snapshot.attempt));
             let archived = archived.flatten().copied().collect();
-            reserve.compared_with(newest).compared_with(&on_disks).compared_with_archive(&archived)
-        });
-        compared.filter(is_sound).collect()
+            let reserve = reserve.compared_with(records[0]).compared_with(records[1]).compared_with_archive(&archived);
+            let objections = Vec::from_iter(records.into_iter().filter(|job| reserve.is_refuted_by(job)));
+            let finding = if objections.is_empty() {
+                Finding::Sound
+            } else if archived.is_empty() && objections.iter().all(|job| reserve.lacks_hash_in(job)) {
+                Finding::Unverified
+            } else {
+                return None;
+            };
+            (finding == wanted).then_some(reserve)
+        };
+        all.into_iter().filter_map(judge).collect()
     }
 
     /// The hosts' reserves of terms that `commit` may have forgotten, each with what would show it to be on that history.
@@ -132,7 +153,8 @@ impl Recovery {
             _ => None,
         });
         let (old, descents): (Vec<&Reserve>, BTreeSet<Descent>) = self.old_reserves(commit).unzip();
-        let attempts = BTreeSet::from_iter(saved.chain(old).filter_map(|reserve| {
+        let shared = self.answers.values().filter_map(|answer| Some(&answer.shared_reserve.as_ref()?.reserve));
+        let attempts = BTreeSet::from_iter(saved.chain(old).chain(shared).filter_map(|reserve| {
             let reserve = reserve.clone().compared_with(records[0]).compared_with(records[1]);
             records.iter().any(|record| reserve.lacks_hash_in(record)).then_some(reserve.snapshot.attempt)
         }));
