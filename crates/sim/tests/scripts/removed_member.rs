@@ -641,7 +641,7 @@ fn a_running_leader_names_a_reserve_whose_hash_only_the_archive_has() {
 
 /// The oracle objects if the job goes on from the drifted state.
 #[test]
-fn an_archive_that_is_empty_or_has_two_hashes_makes_no_reserve_count() {
+fn an_archive_that_is_empty_or_has_two_hashes_verifies_no_reserve() {
     for is_empty in [true, false] {
         with_short_steps().play(|job| {
             leave_for_long(job, true);
@@ -653,6 +653,21 @@ fn an_archive_that_is_empty_or_has_two_hashes_makes_no_reserve_count() {
                 |disk| if is_empty { disk.archived_hashes.clear() } else { disk.archived_hashes.push(own) },
             );
             (2..6).for_each(|host| job.lose_disk(host));
+            if !is_empty {
+                return expect_recovery_from(job, 0);
+            }
+            job.end_all_faults();
+            job.start_all();
+            job.run_for(secs(10));
+            let offer = format!("{:?}", job.decide(DecisionKind::Recover, false));
+            assert!(
+                offer.contains(&format!("after step {}", snapshot.step)) && offer.contains("unverified"),
+                "{offer}"
+            );
+            job.lose_disk(0);
+            job.run_for(secs(10));
+            let offer = format!("{:?}", job.decide(DecisionKind::Recover, false));
+            assert!(offer.contains("from the beginning") && !offer.contains("unverified"), "{offer}");
             expect_recovery_from(job, 0);
         });
     }
