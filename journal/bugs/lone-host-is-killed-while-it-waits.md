@@ -1,6 +1,6 @@
 # A lone host that was killed while it waited for a second lost the job
 
-**Status:** fixed, but for the time that the snapshot takes. For that no fix is possible.
+Status: limit.
 
 **How it showed.** The [wait for a second host](704-716-one-copy.md) added this loss. Without a store, all hosts but one go for good, and take every copy of some piece along. The
 last host's workers have the only whole state. They are killed, or reach their `timeout`, before a second host arrives. Before that wait existed, they would have saved a snapshot.
@@ -20,7 +20,7 @@ and then given up. They are applied once, and get no receipts.
 
 **A kill while the reserve is being saved.** When the wave has taken every copy of a piece, the state exists only in the last host's memory, and no write is instant. If that machine goes before the write ends, the bytes
 are nowhere. Only a copy made before the wave can help, and nobody knows which host will be the last, so every disk would need enough to rebuild the whole state by itself, which no erasure code makes smaller. That is `--copies` with the number of hosts; a store does the same job.
-`no_step_is_lost_if_the_last_host_is_killed_while_it_saves_the_reserve` in `reserve.rs` shows the loss as an expected failure, and `nor_is_one_if_every_host_keeps_a_copy` passes with the same faults.
+That is more lost disks than `--copies` allows for, so it is a limit. `the_job_waits_and_reports_the_loss_if_the_last_host_is_killed_while_it_saves_the_reserve` in `reserve.rs` checks that the job waits and says so, and `no_step_is_lost_then_if_every_host_keeps_a_copy` passes with the same faults.
 
 **Review.** An independent review varied the wave in the simulator, and found [four cases](no-reserve-in-four-cases.md) in which no reserve was saved. It also tried a dry run before
 `instep recover`, a new leader or a standby during the wait, two workers on a host, `--min-workers`, a loop that borrows the state, and a second host that dies at once. Those lost no step.

@@ -221,19 +221,30 @@ fn kill_the_last_host_while_it_saves(job: &mut Script) {
     job.run_for(secs(2));
     job.kill_host(0);
     job.discard(writes);
-    expect_recovery(job, 0);
 }
 
-/// No fix is possible: journal/bugs/lone-host-is-killed-while-it-waits.md.
+/// More disks are lost than `--copies` allows for: journal/bugs/lone-host-is-killed-while-it-waits.md.
 #[test]
-#[should_panic(expected = "are given up")]
-fn no_step_is_lost_if_the_last_host_is_killed_while_it_saves_the_reserve() {
-    six_hosts(Finish::Commit).play(kill_the_last_host_while_it_saves);
+fn the_job_waits_and_reports_the_loss_if_the_last_host_is_killed_while_it_saves_the_reserve() {
+    six_hosts(Finish::Commit).play(|job| {
+        kill_the_last_host_while_it_saves(job);
+        let committed = job.committed();
+        job.start_all();
+        job.run_until("the loss is reported", |job| job.status().data_lost);
+        job.expect_throughout(secs(60), "the job waits", |job| job.ledger().commit.step.0 >= committed);
+        assert_eq!(job.committed(), committed);
+        let answer = format!("{:?}", job.decide(DecisionKind::Recover, true));
+        assert!(answer.contains("are given up"), "{answer}");
+        job.settle();
+    });
 }
 
 #[test]
-fn nor_is_one_if_every_host_keeps_a_copy() {
-    Setup { copies: 6, ..six_hosts(Finish::Commit) }.play(kill_the_last_host_while_it_saves);
+fn no_step_is_lost_then_if_every_host_keeps_a_copy() {
+    Setup { copies: 6, ..six_hosts(Finish::Commit) }.play(|job| {
+        kill_the_last_host_while_it_saves(job);
+        expect_recovery(job, 0);
+    });
 }
 
 /// A spare can afford to hash a state of the real size only now and then.
