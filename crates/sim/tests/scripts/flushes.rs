@@ -72,7 +72,8 @@ fn a_flush_waits_for_the_hash_of_a_member_that_is_awake() {
 
 #[test]
 fn it_fails_in_bounded_time_if_that_hash_never_comes() {
-    let faults: [(fn(&mut Script), u64); 3] =
+    type Fault = fn(&mut Script);
+    let faults: [(Fault, u64); 3] =
         [(|job| job.kill_host(1), 3), (|job| _ = job.pause_host(1), 3), (|job| _ = job.hang_worker(1, 0), 12)];
     for (fault, seconds) in faults {
         fleet(2, Finish::Commit).play(|job| {
