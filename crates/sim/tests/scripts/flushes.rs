@@ -2,7 +2,7 @@
 
 use instep_protocol::local::Finish;
 use instep_protocol::message::ToLeader;
-use instep_sim::script::{Hold, Request, Script, Setup, ms, secs};
+use instep_sim::script::{Hold, Request, Script, Setup, secs};
 
 const VOUCHED: &str = "flushes that vouched for a drifted state";
 const FAILED: &str = "flushes that failed";
@@ -60,26 +60,25 @@ fn every_flush_of_a_sound_job_succeeds_also_through_a_takeover() {
 }
 
 #[test]
-fn a_flush_waits_for_the_hash_of_a_member_that_is_awake() {
+fn a_flush_waits_for_the_hash_of_a_member_that_is_awake_but_not_for_ever() {
     fleet(2, Finish::Commit).play(|job| {
         let hashes = flush_without(job, 1..2);
-        job.run_for(secs(3));
-        assert_eq!(job.count("flushes") + job.count(FAILED), 0);
-        job.release(hashes);
-        job.expect_within(ms(500), "the flush succeeds", |job| job.count("flushes") == 1);
+        job.run_until("the hash is held", |job| job.is_holding(hashes));
+        job.discard(hashes);
+        job.expect_throughout(secs(5), "the flush waits", |job| job.count("flushes") + job.count(FAILED) == 0);
+        job.expect_within(secs(7), "the flush fails", |job| job.count(FAILED) == 1);
+        job.settle();
     });
 }
 
 #[test]
-fn it_fails_in_bounded_time_if_that_hash_never_comes() {
-    type Fault = fn(&mut Script);
-    let faults: [(Fault, u64); 3] =
-        [(|job| job.kill_host(1), 3), (|job| _ = job.pause_host(1), 3), (|job| _ = job.hang_worker(1, 0), 12)];
-    for (fault, seconds) in faults {
+fn it_fails_sooner_if_that_member_is_lost() {
+    let faults: [fn(&mut Script); 2] = [|job| job.kill_host(1), |job| _ = job.pause_host(1)];
+    for fault in faults {
         fleet(2, Finish::Commit).play(|job| {
             flush_without(job, 1..2);
             fault(job);
-            job.expect_within(secs(seconds), "the flush fails", |job| job.count(FAILED) == 1);
+            job.expect_within(secs(3), "the flush fails", |job| job.count(FAILED) == 1);
             job.settle();
         });
     }
