@@ -52,7 +52,7 @@ LEARNERS = [
     ),
     scripted(
         "learner-hides-its-notice",
-        [Edit(WORKER, "}\n        self.report_notice(process)?;\n        //", "}\n        //")],
+        [Edit(WORKER, "self.report_notice(process)?;\n        self.do_chores", "self.do_chores")],
         "a_learner_that_has_notice_and_waits_for_a_commit_is_not_admitted",
     ),
     scripted(
