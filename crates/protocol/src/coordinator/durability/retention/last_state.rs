@@ -22,9 +22,11 @@ fn slices(cx: &Context) -> impl Iterator<Item = Location> {
     cx.committed.snapshot.iter().flat_map(|snapshot| snapshot.locations())
 }
 
-/// Whether an operator has accepted a loss so that members can save their state again.
+/// Whether older states make way so that members can save theirs again. An operator must accept that, unless the job has
+/// just come from its hosts' disks, and those still have the newest state.
 fn are_given_up(cx: &Context) -> bool {
-    shortage(cx).is_some() && members::has_state(cx) && cx.room.are_witnesses_given_up()
+    let is_on_disks = || cx.committed.releases_before().is_none() && !lacks_a_piece(cx, Counting::Heard);
+    shortage(cx).is_some() && members::has_state(cx) && (cx.room.are_witnesses_given_up() || is_on_disks())
 }
 
 /// Whether the store keeps its older states, by what has been found so far.
