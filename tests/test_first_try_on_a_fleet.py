@@ -228,9 +228,10 @@ def test_a_first_try_that_is_ended_like_a_preempted_one_is_not_trained_from(clus
 
 
 def test_a_host_that_has_run_beside_the_first_needs_no_flag_once_that_is_lost(cluster):
-    cluster.coordinator(store=cluster.store(), min_workers=3)
-    first = cluster.host(train, 1, {"rate": 10})
+    cluster.coordinator(store=cluster.store())
+    first = cluster.host(train, 1, {"rate": 10, "waits": True})
     cluster.wait_events("joined")
+    cluster.operate("resize", "--min-workers", 3)
     second = cluster.host(train)
     cluster.wait_events("joined", 2)
     first.kill()
