@@ -67,7 +67,7 @@ No sum is wrong in any of these. In each, a healthy worker may get the error tha
 
 ## Other limits
 - If every machine dies within half a second of a step, nothing on the disks has the hash of its result. A replay that goes wrong in the same way twice is then believed, and so is the one replay of a job with one worker.
-- If all members but one are lost before they apply a step, and the saved data is out of reach, a survivor whose `apply` went wrong looks like a sound one, and is believed. A store that works avoids that.
+- If all members but one are lost before they apply a step, and the saved data is out of reach, a survivor whose `apply` went wrong looks like a sound one. So the job waits for an operator. A store that works avoids that.
 - A fleet's first try that is ended by a signal before step 1 looks like a preempted one, so its initial weights are kept.
 - If the ledger is from before a move, the old store is gone and no host knows of the move, `instep store --accept-data-loss` gives up steps that the new store has. Start the coordinator with the new store instead.
   After an accepted loss, `instep store` also can't tell the store of another run of the same job from one that this run has left.

@@ -8,7 +8,7 @@ The manual says what a user can act on. These are the cases and timings behind i
 | in every step | The members hash the whole state between them after `apply`, and again as they end the next step, which is agreed only if the two are equal. Members that have changed the state load it again, or get a `UsageError` if all have. |
 | a member drifts | It is found at once among two or three members, and within 256 steps among more. A lone member outranks those who join it, so its drift shows only when a replay is refused. Under `--max-workers 1`, spares hash each result too, and are waited for up to three steps' time or a second. |
 | members differ, and no saved hash or majority decides | All load the state again, and only a replay is believed. Each keeps its state until its own host has all that rebuilds it. If that data is lost, they wait for an operator, and their `timeout` doesn't run. A worker that is found wrong three times fails with `StateMismatch`, is not restarted, and its host exits with 1. |
-| only one of a step's several members lives to hash its result | That one replays the step, unless a spare or a prompt replacement confirms its hash. This costs time and no data, since it keeps its state until its host has the snapshot and the whole log. It is believed without a replay only if the saved data can't be read, and even then it is compared with any member that returns before its hash is saved. If the two differ, the job waits, and if the data comes back by then, it is checked after all. Its own host's departure is no reason to believe it. |
+| only one of a step's several members lives to hash its result | That one replays the step, unless a spare or a prompt replacement confirms its hash. This costs time and no data, since it keeps its state until its host has the snapshot and the whole log. If the saved data can't be read, its state is saved as a reserve, and the job waits for that data, for a member that returns with the same hash, or for `instep recover`. |
 | one worker replays a step of several members, and no hash of it is saved | Nothing rests on that until two computations agree. If no other worker confirms it in 2 s, it replays again, unless the saved data can't be read, or the ledger shows that a later step was agreed. |
 | after a replay, and at the end of a loop | The worker's whole state must have the saved hash. The newest result's hash is saved within half a second. |
 | a snapshot is taken | It counts only if its bytes have the hash of that step's result, and the leader has found each of its objects in the store. Hashes that were taken in a `flush` or after a `break`, where the state may be borrowed, never vouch for one. |

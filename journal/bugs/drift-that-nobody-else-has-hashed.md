@@ -1,6 +1,6 @@
 # A survivor's drift becomes the job's state if the others die before they apply that step
 
-**Status:** partly fixed. It is left only where the saved data can't rebuild the state, and neither another member nor [the missing data](survivor-believed-although-the-hosts-return.md) is back before the survivor's state is committed. For that no fix is possible, short of more copies.
+Status: fixed.
 
 **How it showed.** The job `large_drift` of the check of the promises, on `e7223cc` with seed 20270111. One member of three flipped a bit in step 361. The other two were killed
 0.1 s later, and on a busy machine had not yet applied that step. The survivor went on alone, its state went into the snapshots, and the others loaded it when they returned.
@@ -11,22 +11,30 @@ Workers ended as `"finished"` with it, and `instep export` wrote it. That breaks
 **Fix.** If a step had several members, one hash from a worker that computed it settles nothing: it is not saved, and no step or snapshot rests on it. A second hash, also a joiner's, ends that.
 If the next step or a snapshot would otherwise go ahead, the result is treated as disputed, and the survivor replays it. Waiting until then lets the next step find a change by the loop, which a reload would drop.
 
-The survivor's host first reads the snapshot and the whole log, since damage that nobody has noticed would make the reload destroy the only copy (scenario 42). The survivor is believed, with a warning, if a
+The survivor's host first reads the snapshot and the whole log, since damage that nobody has noticed would make the reload destroy the only copy (scenario 42). The check is impossible if a
 piece is lost or has no reachable copy, or if no byte arrives for 30 s while the store answers. An outage of the store is waited out.
 
 A removed member used to drop its state in any dispute that left one veteran. That made a member reload after a mere pause. It is now judged by the veteran's replay, as spares are.
 
-**What is left.** Without a store, a survivor's disk often lacks a piece. Take two jobs whose other hosts have vanished. In one the survivor is sound and they never return, so it must be believed, or every step
-is lost; scenario 42 demands that this job goes on by itself. In the other it has drifted and they return later. Until then the two look the same, so no rule serves both. The same holds for damaged data in a store.
-Other ways out were considered:
+**When no replay is possible.** Without a store, a survivor's disk often lacks a piece. Take two jobs whose other hosts have vanished. In one the survivor is sound and they never return, so it must be believed, or every step
+is lost. In the other it has drifted and they return later. Until then the two look the same, so no rule serves both. The same holds for damaged data in a store.
+At first the survivor was believed, with a warning. These ways out were considered:
 
 | rule | why it does not serve |
 | --- | --- |
-| Wait for the absent hosts or for `instep recover`. | This was built and run once. Both cases of scenario 42 in which five of six hosts are lost then stood still, with a sound survivor and a new host. Scenario 43 passed. The rule trades this wrong model for a wait without end in every such job that has no operator, which breaks B8 and D28. |
+| Wait for the absent hosts or for `instep recover`. | This was built and run once. Both cases of scenario 42 in which five of six hosts are lost then stood still, with a sound survivor and a new host. Scenario 43 passed. The rule trades this wrong model for a wait in every such job, so it was rejected at first. It is now the rule: see below. |
 | Apply the step a second time. | `apply` overwrites the state before the step, and the missing piece is what would rebuild it. Nobody knows beforehand which member will be left, so all would have to copy the whole state in every step, which doubles its memory. This was not built. |
 | Let members apply the step one after another. | Some member is the first, and it may be the one that is left. |
 | Go on, and compare when the hosts return. | By then steps were confirmed on the wrong state. |
 | Keep every piece on every disk. | This works, and `--copies` set to the number of hosts does it (`a_drift_is_healed_without_any_other_host_of_the_step_if_every_disk_has_a_copy`). Every host then writes every step. A store does the same with one copy. |
+
+**The operator decides.** A wait costs time and says what ends it, while a wrong model is silent. So the survivor's hash proves only a reserve, and the job waits for the saved data, for a second hash or for `instep recover --accept-data-loss`,
+which says that the state is unverified and loses no step. The survivor's host keeps trying to read, so a store whose reads only stall needs no operator. The workers' `timeout` doesn't run meanwhile.
+A reserve may now be in a store too, or a damaged store and a notice to the survivor would lose the job during that wait. The acceptance lasts for the term that the command begins: if that leader is lost before the hash is saved, the command is needed again.
+This replaced [the wait for hosts that restart](survivor-believed-although-the-hosts-return.md), with its timer and its guess at which disks were about to return.
+
+Taking a finished trial read as proof of the saved data, even while the store or the other disks lack a piece, was tried and undone. A survivor that had left its loop was then told to replay, could not, and saved nothing.
+Where this page says "believed" below, read "its hash proves a reserve".
 
 **A survivor whose host leaves.** Without a store, the pieces on the survivor's own host used to count as missing once that host said goodbye or was killed. So a notice or a kill during the [wait for a slow replacement](healthy-lone-survivor-reloads.md)
 had the survivor believed, and its drifted hash saved. Below `--min-workers` a sound survivor with a notice stayed, but its snapshot was not copied, so the steps went with its disk.
@@ -42,7 +50,7 @@ A sound survivor with a drifted member looks the same as the reverse, so it wait
 The entry for a dispute can't serve, since hosts act on it. Nobody is awaited once a second worker has the survivor's hash, and neither is a worker in a `flush`, whose loop may have borrowed the state.
 
 **Test.** `tests/test_unwitnessed_drift.py`, and `crates/sim/tests/scripts/unconfirmed_results.rs` for two to eight members, pauses, takeovers, joiners, the last step, `break` and unreadable data.
-Its last seventeen scripts are of members that return, and of a spare. The one with hosts that stay away is expected to fail.
+Its last seventeen scripts are of members that return, and of a spare.
 
 **Cost.** Nothing while two of a step's members remain, or if the others have reported their hashes, as those with a notice do. Otherwise [a wait for another worker's hash](healthy-lone-survivor-reloads.md) and one more read of the log, and if nobody confirms the result, one restore and the next step's
 computation. A spare with a large state that `--min-workers` needs just then, and whose hash differs, waits 10 s for a saved hash, and reloads.

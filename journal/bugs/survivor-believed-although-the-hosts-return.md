@@ -1,6 +1,8 @@
 # A drifted survivor was believed although the other hosts came back before its state was committed
 
-**Status:** fixed. What remains is [the case in which they stay away](drift-that-nobody-else-has-hashed.md).
+Status: fixed.
+
+The wait of 5 s that this page describes is gone, since [no survivor is believed any more without an operator](drift-that-nobody-else-has-hashed.md).
 
 **How it showed.** The check of the promises, which an independent review wrote, ended its job `sole_survivor_drifts_without_a_store` with a wrong model in every run. One host of six drifts as the other five are killed,
 and those restart 10 s later. That had been put down to a limit for which no fix is possible.

@@ -5,6 +5,8 @@
 //! Its host keeps the description on the disk too, since the ledger may be lost or restored.
 //! Should the workers die and the absent hosts never return, `instep recover` goes on from it.
 //!
+//! A snapshot that only one worker's hash proves becomes the reserve too, also in a store.
+//!
 //! A worker that was cut off from the others may have a state from before the job's snapshot. If that snapshot is lost, its
 //! state becomes the reserve too, since no commit record may go back to it either.
 

@@ -33,6 +33,8 @@ pub enum Wait {
     OtherStore(Option<StoreId>),
     /// A fault has destroyed a piece of the newest record, or every record of the snapshot that replaced it.
     DataLost,
+    /// The newest result has no saved hash, its step had several members, and the store or the disks can't rebuild it.
+    Unconfirmed,
     /// Too many disks of a witness set are gone.
     NoQuorum,
     /// The store's newest record is damaged, or its log shows it to be lost, and nobody has a copy. Or all of its records are damaged.
@@ -81,6 +83,7 @@ impl Wait {
                 says(&format!("with --store {};", store.name())) || says("that job's --store")
             }
             Self::DataLost => status.data_lost && says("instep recover"),
+            Self::Unconfirmed => says("unverified, run `instep recover`"),
             Self::NoQuorum | Self::RecordLost | Self::OnlyStart => says("instep recover"),
             Self::StoreEmptied(_) => says("instep store") && says("--accept-data-loss"),
             Self::TwoHistories(_) => status.awaited == Some(Awaited::OneHistory),
@@ -94,6 +97,7 @@ impl Wait {
             Self::FormerJob(_) => "waits: a host has the job that this one replaced",
             Self::OtherStore(_) => "waits: --store is not the job's",
             Self::DataLost => "waits: data lost",
+            Self::Unconfirmed => "waits: nothing can check the last survivor",
             Self::NoQuorum => "waits: no quorum of witnesses",
             Self::RecordLost => "waits: the newest record is lost",
             Self::StoreEmptied(_) => "waits: the store is empty",
@@ -222,6 +226,16 @@ impl Cluster {
             absent.is_some() || is_forked || missing.any(|it| was_destroyed(it.key, it.object) || was_released(it.key));
         if rebuildable(newest, &pieces) < newest.state() && has_cause {
             waits.push(Wait::DataLost);
+        }
+        let is_unconfirmed =
+            ledger.state.had_several_members() && ledger.state.hash_after(ledger.state.agreed).is_none();
+        let in_store = contents.map(|it| FxHashSet::from_iter(it.named_pieces(newest)));
+        let is_outdated = newest.snapshot.as_ref().is_some_and(|it| it.owner.generation != newest.id.generation);
+        let is_damaged = !ledger.state.damaged.is_empty();
+        let lacks_data =
+            is_outdated || is_damaged || rebuildable(newest, in_store.as_ref().unwrap_or(&pieces)) < newest.state();
+        if is_unconfirmed && ledger.state.veteran_count() < 2 && lacks_data {
+            waits.push(Wait::Unconfirmed);
         }
 
         let in_store = contents.and_then(|contents| contents.newest());
@@ -372,7 +386,7 @@ impl Cluster {
                 self.world.operator.store = store;
                 self.restart_coordinators();
             }
-            Wait::DataLost | Wait::NoQuorum | Wait::RecordLost | Wait::OnlyStart => {
+            Wait::DataLost | Wait::Unconfirmed | Wait::NoQuorum | Wait::RecordLost | Wait::OnlyStart => {
                 self.world.decide(DecisionKind::Recover, true);
                 self.renew_storm();
             }

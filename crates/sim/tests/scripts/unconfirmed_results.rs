@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use instep_protocol::Step;
+use instep_protocol::coordinator::SaveMode;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Command, DecisionKind, ToHost, ToLeader};
 use instep_sim::script::{Awaited, Ongoing, Request, Route, Script, Setup, ms, secs};
@@ -1004,14 +1005,71 @@ fn a_drift_is_healed_although_part_of_the_log_is_only_on_hosts_that_are_away() {
     heal_with_two_hosts_for(10);
 }
 
-/// A limit: journal/bugs/drift-that-nobody-else-has-hashed.md.
 #[test]
-#[should_panic(expected = "a record names a snapshot that is not the state after step 6")]
 fn so_it_is_if_they_are_away_for_longer_than_silent_hosts_are_awaited() {
     heal_with_two_hosts_for(40);
 }
 
-/// Returns once host 0 is believed, and has waited for a second host.
+/// The other hosts come back with empty disks.
+#[test]
+fn a_survivor_that_nothing_can_check_waits_for_the_operator_and_loses_no_step() {
+    for setup in jobs_that_lack_a_piece() {
+        Setup { timings: 1, ..setup }.play(|job| {
+            apply_unconfirmed(job, false);
+            (1..job.ledger().membership.len()).for_each(|host| job.lose_disk(host));
+            job.start_all();
+            job.run_until_waiting_for("unverified, run `instep recover`");
+            job.expect_throughout(secs(60), "the job waits", |job| job.ledger().agreed.0 == 6);
+            let offer = format!("{:?}", job.decide(DecisionKind::Recover, false));
+            assert!(offer.contains("unverified"), "{offer}");
+            job.expect_throughout(secs(10), "a dry run decides nothing", |job| job.ledger().agreed.0 == 6);
+            let answer = job.decide(DecisionKind::Recover, true);
+            assert!(job.ledger().agreed.0 >= 6, "{answer:?}");
+            job.run_until_committed(9);
+        });
+    }
+}
+
+#[test]
+fn with_a_store_it_needs_no_operator_however_steps_are_saved_and_however_long_its_reads_fail() {
+    for (save, stall) in [(SaveMode::Snapshots, 0), (SaveMode::Log, 60), (SaveMode::Snapshots, 60)] {
+        Setup { save, finish: Finish::Advance, timings: 2, ..with_store(3) }.play(|job| {
+            job.run_steps(20);
+            job.run_into_next_step();
+            job.hold(|it| matches!(it, Request::ToCoordinator { host: 1.., message: ToLeader::Hashed { .. }, .. }));
+            job.make_drift(0, 0);
+            let step = job.ledger().agreed.next();
+            job.run_until("the step is applied", |job| job.applied_on(0)[0] == step);
+            let reads = job.hold(|it| matches!(it, Request::Fetch { .. }));
+            kill_the_others(job, 3);
+            job.run_for(secs(stall));
+            job.release(reads);
+            job.run_until_committed(step.0 + 3);
+            assert_eq!(job.count("drifts healed"), 1);
+        });
+    }
+}
+
+#[test]
+fn the_state_of_a_survivor_that_waits_for_the_operator_outlasts_it_in_a_damaged_store() {
+    with_store(3).play(|job| {
+        apply_unconfirmed(job, false);
+        let object = job.ledger().commit.needed().next().expect("there is a snapshot").object;
+        (1..3).for_each(|host| job.lose_disk(host));
+        job.damage_disk(0, |disk| disk.pieces.clear());
+        job.damage_store(|store| drop(store.objects.remove(&object)));
+        job.run_until("there is a reserve", |job| job.ledger().reserve.is_some());
+        job.lose_disk(0);
+        job.kill_coordinator(0);
+        job.start_all();
+        job.run_for(secs(30));
+        let answer = job.decide(DecisionKind::Recover, true);
+        assert!(job.ledger().agreed.0 >= 6, "{answer:?}");
+        job.run_until_committed(9);
+    });
+}
+
+/// Returns once the leader has found that nothing can check host 0.
 fn kill_all_but_the_survivor(job: &mut Script, drifts: bool) -> usize {
     apply_unconfirmed(job, drifts);
     let hosts = job.ledger().membership.len();

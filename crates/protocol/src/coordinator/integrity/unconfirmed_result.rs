@@ -8,14 +8,14 @@
 //! | --- | --- |
 //! | a second hash arrives | the two are compared as usual |
 //! | the host has read the snapshot and the log, and no other worker is awaited | a dispute goes into the ledger |
-//! | some piece is known to be lost, or has no reachable copy | the worker is believed |
-//! | no byte has been read for [`LONGEST_STALL`], and the store, if any, answers | the worker is believed |
+//! | some piece is known to be lost, or has no reachable copy | the job waits for that data, a second hash or `instep recover` |
+//! | no byte has been read for [`LONGEST_STALL`], and the store, if any, answers | the same |
 //! | without a store, the worker has a notice | its snapshot is copied and becomes the [reserve](crate::reserve), and the wait goes on |
 //! | without a store, its host leaves or is lost | it is not believed, whatever pieces are missing then |
 //!
-//! If the disks with the missing pieces come back before anything rests on the worker's hash, it is no longer believed.
+//! During that wait the worker's hash proves a reserve, and its host keeps trying to read. Only an operator has it believed.
 //!
-//! Until the hash of a worker that is believed is saved, it is compared with those of [members that return](super::returning_members).
+//! Until that hash is saved, it is compared with those of [members that return](super::returning_members).
 //! If they differ, all keep their states until a majority, a replay or an operator decides. The ledger keeps those hashes meanwhile.
 
 use std::time::Duration;

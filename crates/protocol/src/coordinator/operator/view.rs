@@ -67,7 +67,7 @@ impl LeaderView<'_> {
     /// Whether there is nothing that an operator could have to give up.
     pub fn has_all_it_needs(&self, cx: &Context) -> bool {
         let lacks_second_host = lone_disk::Wait::of(cx).is_some_and(|wait| wait.is_for_absent_hosts());
-        let is_contested = self.result_hashes.is_contested(&cx.job);
-        members::has_state(cx) && !self.durability.lacks_witnesses() && !lacks_second_host && !is_contested
+        let is_in_doubt = self.result_hashes.is_contested(&cx.job) || self.result_hashes.awaits_operator(&cx.job);
+        members::has_state(cx) && !self.durability.lacks_witnesses() && !lacks_second_host && !is_in_doubt
     }
 }

@@ -112,7 +112,8 @@ impl Recovery {
                  this command while no worker is running."
             )
         });
-        let notes = retried + &self.describe_contest(cx);
+        let notes =
+            retried + &self.describe_contest(cx).unwrap_or_else(|| describe_unconfirmed(cx).unwrap_or_default());
         let describe = |is_accepted| {
             // Once it is done, the leader says which of them were left behind.
             let at_risk = if is_accepted { String::new() } else { loss.describe_kept_steps() };
@@ -204,16 +205,16 @@ impl Recovery {
     }
 
     /// The command may end a contest too, although `instep status` may have named only another wait.
-    fn describe_contest(&self, cx: &Context) -> String {
+    fn describe_contest(&self, cx: &Context) -> Option<String> {
         if (cx.job.contest.is_none() && self.hosts_in_doubt(cx) == 0) || cx.job.hash_after(cx.job.agreed).is_some() {
-            return String::new();
+            return None;
         }
         let outcome = if self.remaining_contest(cx, &cx.job).is_some() || self.hosts_in_doubt(cx) > 1 {
             "Their hosts are still running. To choose, first stop the host that you don't trust."
         } else {
             "With --accept-data-loss, those that are still running are believed."
         };
-        format!("\nWorkers have had different hashes of the result of step {}. {outcome}", cx.job.agreed)
+        Some(format!("\nWorkers have had different hashes of the result of step {}. {outcome}", cx.job.agreed))
     }
 
     /// Whether a worker is there that may replay what others could not. Steps that are whole are not given up meanwhile.
@@ -273,6 +274,7 @@ impl Recovery {
         others.retain(|other| other.snapshot.as_ref().is_some_and(|snapshot| search.may_be_whole(snapshot)));
         search.seek_older();
         others.iter().for_each(|other| search.seek(other));
+        named.iter().filter_map(|reserve| reserve.in_place_of(chosen)).for_each(|record| search.seek(&record));
         search.advance(cx);
         if !search.is_idle(cx) || !search.has_waited_for_hosts(cx) || !have_archives_answered {
             return searching();
@@ -338,6 +340,17 @@ impl Recovery {
         best.is_unreplayable = limit.is_some() && best.kept >= limit && best.kept < chosen.state();
         Ok(best)
     }
+}
+
+/// The command also ends the wait for a second hash of a sole survivor's result.
+fn describe_unconfirmed(cx: &Context) -> Option<String> {
+    (cx.job.wants_second_opinion() && (cx.job.veteran_count() == 1 || cx.job.reserve.is_some())).then(|| {
+        format!(
+            "\nNo second worker has confirmed the result of step {}. If the saved data can't check it, --accept-data-loss \
+             takes the state that is left as it is, unverified.",
+            cx.job.agreed
+        )
+    })
 }
 
 /// The last step of `chosen` that could be replayed, if the workers that last tried didn't get to its end.

@@ -87,8 +87,8 @@ pub fn due_reserve(cx: &Context, saved: &Arc<Manifest>, is_contested: bool) -> O
     let is_due = if cx.job.commit.has_snapshot_after(saved.step) {
         !is_named && may_replace && step_of_reserve_here(cx) < Some(saved.step)
     } else {
-        let waits_on_disks = cx.job.commit.store.is_none() && (is_contested || lacks_a_piece(cx, Counting::Heard));
-        !is_named && may_replace && (waits_on_disks || lone().is_some_and(|disk| !was_given_every_piece(cx, disk)))
+        let must_wait = is_contested || (cx.job.commit.store.is_none() && lacks_a_piece(cx, Counting::Heard));
+        !is_named && may_replace && (must_wait || lone().is_some_and(|disk| !was_given_every_piece(cx, disk)))
     };
     is_due.then(|| {
         let mut reserve = Reserve::new(&cx.job, saved.clone());

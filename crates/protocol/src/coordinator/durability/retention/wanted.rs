@@ -57,7 +57,7 @@ const RULES: [(Reason, InStore, OnDisks); 10] = [
     (Reason::Proposed, InStore::Always, OnDisks::UntilReleased),
     (Reason::Committed, InStore::Always, OnDisks::UntilReleased),
     (Reason::Kept, InStore::Always, OnDisks::UntilReleased),
-    (Reason::Reserve, InStore::Never, OnDisks::UntilReleased),
+    (Reason::Reserve, InStore::Always, OnDisks::UntilReleased),
     (Reason::Fallback, InStore::Always, OnDisks::Never),
     (Reason::Probe, InStore::Always, OnDisks::Never),
     (Reason::Export, InStore::WhileThereIsRoom, OnDisks::Always),

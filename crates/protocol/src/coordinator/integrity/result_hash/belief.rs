@@ -1,11 +1,12 @@
-//! A result that no replay can check: when its single hash is believed, and when it is in question or contested.
+//! A result that no replay can check: when it is in question or contested, and when its single hash is believed.
 
 use std::collections::BTreeSet;
 
-use super::{ResultHashes, awaits_snapshot};
+use super::ResultHashes;
 use crate::HostId;
 use crate::coordinator::Context;
 use crate::coordinator::integrity::unconfirmed_result::lacks_saved_data;
+use crate::coordinator::shared::members;
 use crate::coordinator::shared::names::some_of;
 use crate::job_state::{Contest, Dispute, JobState};
 use crate::message::{Awaited, Holdup};
@@ -21,27 +22,30 @@ impl ResultHashes {
         self.is_one_hash_enough && self.is_wanted(job) && job.dispute == Dispute::None
     }
 
-    /// Whether nothing but a reserve may rest on such a result, since a second hash of it differs or is on its way.
+    /// Whether nothing but a reserve may rest on such a result, since it lacks a second hash, or one differs or is on its way.
     pub fn is_in_question(&mut self, cx: &Context) -> bool {
         self.is_unchecked(&cx.job) && {
             self.add_up(cx);
-            self.is_contested || self.awaited_host(cx).is_some() || self.awaits_disks(cx) || self.can_be_checked(cx)
+            self.is_contested
+                || self.awaits_operator(&cx.job)
+                || self.awaited_host(cx).is_some()
+                || self.can_be_checked(cx)
         }
     }
 
-    /// Whether the hosts that have the missing pieces seem to be coming back.
-    fn awaits_disks(&self, cx: &Context) -> bool {
-        awaits_snapshot(cx) && self.returning.are_hosts_restarting(cx) && !self.has_two_alike(&cx.job)
+    /// Whether the result has one worker's word only, and no operator has accepted that.
+    pub fn awaits_operator(&self, job: &JobState) -> bool {
+        self.is_unchecked(job) && !self.is_accepted && !self.has_two_alike(job)
     }
 
-    /// Whether those pieces are back, so that there is no longer any reason to believe a single hash.
+    /// Whether the saved data is back, so that a replay is possible after all.
     fn can_be_checked(&self, cx: &Context) -> bool {
-        self.has_lacked_piece && !lacks_saved_data(cx) && !self.has_two_alike(&cx.job)
+        (self.has_lacked_piece || self.has_read_saved_data()) && !lacks_saved_data(cx) && !self.has_two_alike(&cx.job)
     }
 
     /// Whether two workers agree on the whole result, with the survivor or against it. That needs no replay.
     fn has_two_alike(&self, job: &JobState) -> bool {
-        self.is_seconded(job) || self.whole_hashes().majority().is_some()
+        self.is_seconded(job) || self.whole_hashes().majority().is_some() || self.audit.confirmed_without(&[]).is_some()
     }
 
     fn awaited_host(&self, cx: &Context) -> Option<HostId> {
@@ -78,12 +82,14 @@ impl ResultHashes {
             if let Some(wait) = self.tie_read.describe(cx).filter(|_| self.is_wanted(&cx.job)) {
                 return Some(Awaited::Arbiter.said_as(wait));
             }
-            if self.is_unchecked(&cx.job) && self.awaits_disks(cx) {
-                return Some(Awaited::HashReports.said_as(format!(
-                    "more hosts to come back with the saved data, for a few seconds, since only one member has hashed the result of step {step}"
-                )));
-            }
-            let host = self.awaited_host(cx).filter(|_| self.is_unchecked(&cx.job))?;
+            let Some(host) = self.awaited_host(cx).filter(|_| self.is_unchecked(&cx.job)) else {
+                return (self.awaits_operator(&cx.job) && members::has_state(cx)).then(|| {
+                    Awaited::Arbiter.said_as(format!(
+                        "the saved data or a further member's hash, since only one member has hashed the result of step {step}. \
+                         Bring the lost hosts back. To go on from that member's state unverified, run `instep recover`"
+                    ))
+                });
+            };
             return Some(Awaited::HashReports.said_as(format!(
                 "{} to report its workers' hashes of the result of step {step}",
                 cx.fleet.name(host)
@@ -100,7 +106,7 @@ impl ResultHashes {
         )))
     }
 
-    /// Stops believing a single hash once the result can be checked. Returns whether it has, since that hash may have proved a snapshot.
+    /// Goes back to the usual check once that is possible. Returns whether it has, since the single hash may have proved a snapshot.
     pub fn withdraw_belief(&mut self, cx: &mut Context) -> bool {
         if !self.is_unchecked(&cx.job) || !self.can_be_checked(cx) {
             return false;
@@ -110,7 +116,7 @@ impl ResultHashes {
         if self.is_contested {
             return false;
         }
-        self.is_one_hash_enough = false;
+        (self.is_one_hash_enough, self.has_lacked_piece, self.trial_read) = (false, true, None);
         (self.confirmed, self.added_in, self.second_opinion) = (None, None, None);
         cx.note(format!("the saved data is back, so the result of step {} will be checked", cx.job.agreed));
         true

@@ -75,9 +75,11 @@ pub struct ResultHashes {
     sole_hash: Option<(WorkerId, u64)>,
     /// The same, if that worker has only replayed the step. It drops that state once there is a dispute.
     contradicted_replay: Option<u64>,
-    /// The saved data can't rebuild the result, so one member's hash has to do.
+    /// The saved data can't rebuild the result, so one member's hash has to do for a snapshot.
     is_one_hash_enough: bool,
-    /// The disks that are here have lacked a piece while it was last believed. Those that have the piece may come back.
+    /// An operator has let the job go on from such a state, so that hash is enough for a commit too.
+    is_accepted: bool,
+    /// A piece was out of reach when that was last found. It may come back, or has.
     has_lacked_piece: bool,
     /// Even then, it is compared with every other that arrives before it is saved.
     returning: ReturningMembers,
@@ -90,11 +92,13 @@ pub struct ResultHashes {
 
 impl ResultHashes {
     /// A new leader goes on from the hashes in the ledger, since the hosts that reported them may be gone.
-    pub fn new(cx: &Context) -> Self {
-        let Some(contest) = cx.job.contest.as_deref() else { return Self::default() };
-        let Contest { reports: audit, later, replays } = contest.clone();
+    /// `is_accepted`: an operator's `--accept-data-loss` has begun its term.
+    pub fn new(cx: &Context, is_accepted: bool) -> Self {
         let (attempt, since) = (cx.job.last_agreed, cx.now);
-        let mut hashes = Self { attempt, since, audit, later, replays, is_one_hash_enough: true, ..Self::default() };
+        let blank = if is_accepted { Self { attempt, since, is_accepted, ..Self::default() } } else { Self::default() };
+        let Some(contest) = cx.job.contest.as_deref() else { return blank };
+        let Contest { reports: audit, later, replays } = contest.clone();
+        let mut hashes = Self { attempt, since, audit, later, replays, is_one_hash_enough: true, ..blank };
         hashes.add_up(cx);
         hashes
     }

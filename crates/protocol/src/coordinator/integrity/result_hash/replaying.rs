@@ -49,10 +49,14 @@ impl ResultHashes {
     }
 
     fn is_ready_to_replay(&self, job: &JobState) -> bool {
-        self.trial_read.as_ref().is_some_and(|read| read.has_succeeded) && self.needs_second_hash(job)
+        self.has_read_saved_data() && self.needs_second_hash(job)
     }
 
-    /// Drives the trial read, and believes a single hash once it is clear that no replay is possible.
+    pub(super) fn has_read_saved_data(&self) -> bool {
+        self.trial_read.as_ref().is_some_and(|read| read.has_succeeded)
+    }
+
+    /// Drives the trial read, and notes when no replay is possible.
     pub fn handle_tick(&mut self, cx: &mut Context, downloads: &FailedDownloads) {
         if self.lone_replay.doubt(&cx.job).map(|doubt| doubt.replay).is_some_and(|it| self.is_confirmed(cx, it)) {
             self.lone_replay = LoneReplay::None;
@@ -62,9 +66,9 @@ impl ResultHashes {
             self.returning.handle_tick(cx);
             self.has_lacked_piece |= awaits_snapshot(cx);
         }
-        if self.is_contested(&cx.job) {
+        if self.is_contested(&cx.job) || self.awaits_operator(&cx.job) {
             self.tie_read = TieRead::default();
-            return self.read_for_contest(cx);
+            return self.keep_reading(cx);
         }
         if self.is_wanted(&cx.job) {
             self.tie_read.handle_tick(cx);
@@ -95,7 +99,7 @@ impl ResultHashes {
     }
 
     /// The saved data may come back. The veteran's host keeps trying to read it, since that worker would replay the step.
-    fn read_for_contest(&mut self, cx: &mut Context) {
+    fn keep_reading(&mut self, cx: &mut Context) {
         let (record, is_heard) = (&cx.job, |worker: &WorkerId| cx.fleet.is_heard(cx.now, worker.host));
         let reader = veterans(record).chain(self.audit.workers()).chain(record.membership.workers()).find(is_heard);
         if self.trial_read.as_ref().map(|read| read.worker) != reader {
@@ -107,7 +111,7 @@ impl ResultHashes {
     /// Whether the only worker that has hashed the result is to replay the step. This must follow [`Self::handle_tick`].
     pub fn is_replay_due(&self, cx: &Context) -> bool {
         if self.is_contested(&cx.job) {
-            return self.trial_read.as_ref().is_some_and(|read| read.has_succeeded);
+            return self.has_read_saved_data();
         }
         // If the survivor has left, only a replacement would drop its state, just as the saved data goes.
         let is_here = self.trial_read.as_ref().is_some_and(|read| !has_left_with_its_disk(cx, read.worker.host));
