@@ -4,7 +4,8 @@
 - A lone member's `apply` is not deterministic, so a joiner's replay differs.
 - Two spares, or two joiners, have another `apply` than the member.
 
-Today: the member keeps its state, and the job goes on. This scenario is here because the first drafts of the rules for hashing the state
+Today: the member keeps its state, and the job goes on, in the first two once an operator has accepted a state that nothing can check.
+This scenario is here because the first drafts of the rules for hashing the state
 broke it: they made such a member drop its state, or wait for a snapshot that nothing could prove.
 
 Right: the job goes on, and no step is confirmed on a wrong state.
@@ -20,9 +21,16 @@ from harness import expect, kill, main, need, until
 PROGRAM = {"program": "only_copy.py"}
 
 
+def awaits_operator(lab):
+    return "unverified" in (lab.status().get("waiting_for") or "")
+
+
 def expect_progress(lab, member):
     lab.release([member])
     goal = lab.newest() + 10
+    until(lambda: lab.newest([member]) >= goal or awaits_operator(lab), 45)
+    if awaits_operator(lab):
+        lab.operate("recover", "--accept-data-loss")
     went_on = until(lambda: lab.newest([member]) >= goal, 45)
     expect(went_on, f"the job stands at step {lab.newest()}: {errors(member)[-1:]}; {lab.status().get('waiting_for')}")
     expect(not any(receipt["wrong"] for receipt in lab.notes("receipts")), "a step was confirmed on a wrong state")

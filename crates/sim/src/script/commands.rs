@@ -136,6 +136,18 @@ impl Script {
         self.cluster.world.machines[host].mistake = (!is_shared).then_some(StoreMistake::Unshared);
     }
 
+    /// Runs until the job names `instep recover`, and accepts a state that nothing can check. That must cost no step.
+    #[track_caller]
+    pub fn accept_unverified_state(&mut self) {
+        self.run_until_waiting_for("run `instep recover`");
+        let agreed = self.ledger().agreed;
+        let answer = self.decide(DecisionKind::Recover, true);
+        assert!(
+            matches!(answer, Answer::Done(_)) && self.ledger().agreed >= agreed,
+            "step {agreed} is lost: {answer:?}"
+        );
+    }
+
     /// Coordinators that start from now on have neither `--keep-every` nor `--keep-last`.
     pub fn leave_out_keep_flags(&mut self) {
         self.cluster.world.scenario.has_keep_flags = false;

@@ -142,6 +142,8 @@ fn it_keeps_the_step_if_it_has_the_only_state() {
             }
             job.run_for(secs(10));
             job.end(pause);
+            job.run_for(secs(10));
+            job.accept_unverified_state();
             job.run_until_committed(9);
             assert_eq!(reloads(job), 0);
         });
@@ -170,6 +172,8 @@ fn it_also_keeps_it_if_the_ledger_comes_back_old_or_empty() {
                 job.run_for(secs(10));
             }
             job.end(pause);
+            job.run_for(secs(10));
+            job.accept_unverified_state();
             job.run_until_committed(9);
             assert_eq!(reloads(job), 0);
         });

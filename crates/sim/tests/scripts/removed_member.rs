@@ -847,6 +847,9 @@ fn it_hands_its_state_to_new_hosts_if_the_cut_ends_before_its_machine_and_its_di
             job.lose_disk(0);
             job.run_for(secs(10));
             job.start_host(0);
+            if job.ledger().reserve.as_ref().is_some_and(|reserve| !reserve.is_compared) {
+                job.accept_unverified_state();
+            }
             job.expect_within(secs(60), "the job goes on", |job| job.committed() > step + 3);
         });
     }

@@ -355,9 +355,8 @@ fn a_large_state_is_copied_once_at_a_break_and_proved() {
     });
 }
 
-/// One member leaves, and the others are lost with their hashes of the result. Returns whether that step has a snapshot
-/// afterwards, and how many were ordered.
-fn leave_as_the_others_are_lost(job: &mut Script, leave: fn(&mut Script, usize, usize)) -> (bool, usize) {
+/// One member leaves, and the others are lost with their hashes of the result. Returns what counts the snapshots that are ordered.
+fn lose_the_others_as_one_leaves(job: &mut Script, leave: fn(&mut Script, usize, usize)) -> impl Fn() -> usize + use<> {
     job.run_steps(5);
     job.run_for(ms(10));
     let (ordered, agreed) = (watch_orders(job), job.ledger().agreed);
@@ -365,8 +364,14 @@ fn leave_as_the_others_are_lost(job: &mut Script, leave: fn(&mut Script, usize, 
     leave(job, 0, 0);
     job.run_until("the step is applied", |job| job.applied_on(0)[0] > agreed);
     (1..4).for_each(|host| job.kill_host(host));
+    move || ordered.borrow().len()
+}
+
+/// The same. Returns whether that step has a snapshot afterwards, and how many were ordered.
+fn leave_as_the_others_are_lost(job: &mut Script, leave: fn(&mut Script, usize, usize)) -> (bool, usize) {
+    let count_orders = lose_the_others_as_one_leaves(job, leave);
     job.expect_within(secs(8), "all have left", |job| job.status().members.is_empty());
-    (job.snapshot() != Some(0), ordered.borrow().len())
+    (job.snapshot() != Some(0), count_orders())
 }
 
 #[test]
@@ -400,7 +405,11 @@ fn a_break_saves_the_only_copy_although_the_other_members_were_lost_with_their_h
             job.damage_disk(0, |disk| disk.pieces.clear());
             job.make_leave(host, worker);
         };
-        assert_eq!(leave_as_the_others_are_lost(job, lose_the_snapshot_and_leave), (true, 1));
+        let count_orders = lose_the_others_as_one_leaves(job, lose_the_snapshot_and_leave);
+        job.expect_within(secs(8), "its state is the reserve", |job| job.ledger().reserve.is_some());
+        assert_eq!(count_orders(), 1);
+        job.accept_unverified_state();
+        job.expect_within(secs(8), "a record names that state", |job| job.snapshot() != Some(0));
     });
 }
 

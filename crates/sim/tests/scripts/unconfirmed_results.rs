@@ -777,6 +777,7 @@ fn a_survivor_keeps_the_only_copy_if_any_piece_is_lost_or_unreadable() {
             } else {
                 job.make_unreadable(object);
             }
+            job.accept_unverified_state();
             job.run_until_committed(12);
             assert_eq!(loads(job), before);
         });
@@ -1149,7 +1150,9 @@ fn a_sound_survivor_goes_on_with_the_only_host_that_restarts_even_if_that_crashe
                     job.kill_host(1);
                 }
                 job.start_host(1);
-                job.expect_within(secs(10 - crashes), "the job goes on", |job| job.committed() >= 9);
+                job.run_for(secs(1));
+                job.accept_unverified_state();
+                job.expect_within(secs(9 - crashes), "the job goes on", |job| job.committed() >= 9);
             });
         }
     }
@@ -1165,6 +1168,8 @@ fn no_step_is_lost_if_a_sound_survivor_or_the_restarted_hosts_go_for_good_meanwh
                 job.run_for(ms(delay));
                 job.lose_disk(0);
                 job.start_host(hosts);
+                job.run_for(secs(5));
+                job.accept_unverified_state();
                 job.run_until_committed(9);
             });
             Setup { late_hosts: 1, ..setup.clone() }.play(|job| {
@@ -1173,6 +1178,9 @@ fn no_step_is_lost_if_a_sound_survivor_or_the_restarted_hosts_go_for_good_meanwh
                 job.run_for(ms(delay / 10));
                 (1..hosts).for_each(|host| job.lose_disk(host));
                 job.start_host(hosts);
+                if !job.run_at_most(secs(60), |job| job.committed() >= 9) {
+                    job.accept_unverified_state();
+                }
                 job.run_until_committed(9);
             });
         }
