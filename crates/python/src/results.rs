@@ -14,7 +14,7 @@ use crate::array::{self, Element};
 use crate::error::misuse;
 use crate::step::text;
 
-/// The tensors behind `barrier` and `all_gather` have names that start so, and are not the user's business.
+/// The tensors behind `barrier`, `all_gather` and `instep.data` have names that start so, and are hidden from the user.
 pub const INTERNAL: &str = "instep::";
 
 /// The lifetimes are not really static: [`Results::lend`] takes this back before the borrow ends.
