@@ -16,6 +16,7 @@ use crate::message::{Reachable, Report, ToHost, ToLeader};
 impl Host {
     pub fn handle_message(&mut self, now: Time, link: Link, message: ToHost) {
         self.cx.now = self.clock.advance(now);
+        self.ages.handle_time(now);
         let leads = self.cx.leader == Some(link);
         if leads {
             if self.cx.since(self.last_heard) >= copying::MISSES_LEADER_AFTER {
@@ -27,7 +28,8 @@ impl Host {
             self.hold_timeouts_until_end();
         }
         match message {
-            ToHost::Welcome { record, store, is_in_herd } => {
+            ToHost::Welcome { record, store, is_in_herd, ages } => {
+                self.ages.merge(ages);
                 self.supply.handle_welcome(is_in_herd);
                 self.handle_welcome(link, *record, store);
             }
@@ -120,6 +122,7 @@ impl Host {
                 self.cx.send(ToLeader::Signatures(known.map(|listing| listing.signature.clone()).collect()));
             }
             ToHost::ResultHash(result) => self.check_learners(result),
+            ToHost::ConfirmedHash(attempt, hash) => self.handle_confirmed_hash(attempt, hash),
             ToHost::ReleaseOlderState => self.release_older_state(),
             ToHost::HoldFrom(step) => self.hold_from(step),
             ToHost::KeepSnapshots(ids) => self.exported = Some((ids, self.cx.now)),
@@ -161,6 +164,7 @@ impl Host {
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
             }
             ToHost::Tied { serial, step, hash } => self.handle_tied(serial, step, hash),
+            ToHost::FirstStateIsHeld => self.join_first_try(),
             ToHost::FailedFirstTry(serials) => self.refuse_first_state(serials),
             ToHost::StateChanged(serials) => {
                 self.changed_state_at = Some(self.cx.now);
@@ -202,6 +206,7 @@ impl Host {
             ToHost::LineTooThin(rate, test) => self.line_tests.handle_too_thin(&self.cx, rate, test),
             ToHost::Join(message) => self.handle_join_message(message),
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
+            ToHost::KeepDiskFor(decision) => self.departure.keeps_disk_for = decision,
             ToHost::Dismissed { keep } => self.handle_dismissed(keep),
             ToHost::Ping { .. }
             | ToHost::Holdup(_)

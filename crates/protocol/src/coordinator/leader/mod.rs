@@ -91,7 +91,7 @@ impl Leader {
             mismatch_check: MismatchCheck::default(),
             detector: FailureDetector::new(began, cx.now),
             thin_lines: ThinLines::default(),
-            result_hashes: ResultHashes::new(cx),
+            result_hashes: ResultHashes::new(cx, start.outcome.is_some()),
             changed_state: ChangedState::default(),
             must_replay: cx.job.must_replay(),
             replays: Replays::default(),
@@ -155,8 +155,13 @@ impl Leader {
                 if let Some(digests) = beat.archive_digests.take() {
                     self.archive_copies.handle_digests(host, digests);
                 }
+                let ages = beat.ages.take();
                 self.detector.handle_beat(cx.now, &cx.job.membership, host, &peer.beat, &beat);
                 peer.take_heartbeat(cx.now, *beat, cx.committed.step);
+                if let Some(ages) = ages {
+                    cx.ages.merge(ages);
+                    cx.follow_ages();
+                }
                 self.durability.discard_abandoned(cx, host, &self.snapshots);
             }
             ToLeader::Scalars(scalars) => self.timing.handle_scalars(scalars),
@@ -214,7 +219,11 @@ impl Leader {
             ToLeader::HashedAll(attempt) => peer.handle_hashed_result(attempt),
             ToLeader::HashedLater(attempt, audit) => self.result_hashes.handle_hashed_later(&cx.job, attempt, &audit),
             ToLeader::Hashed { attempt, audit, replays, sum } => {
-                self.result_hashes.handle_hashed(cx, attempt, audit, replays, sum)
+                self.result_hashes.handle_hashed(cx, attempt, audit, replays, sum);
+                self.result_hashes.answer_flushes(cx, false);
+            }
+            ToLeader::Confirm(attempt, serial, hashes) => {
+                self.result_hashes.handle_flush(cx, attempt, crate::WorkerId { host, serial }, hashes)
             }
         }
     }
@@ -265,6 +274,7 @@ impl Leader {
             self.snapshots.cancel(cx);
         }
         self.result_hashes.handle_tick(cx, &self.failed_downloads);
+        self.result_hashes.answer_flushes(cx, true);
         let is_in_doubt = self.result_hashes.is_dispute_due(cx, true) || self.result_hashes.awaits_spare(cx);
         if !(is_in_doubt && self.is_saving_newest(cx)) {
             let hash = self.newest_result_hash(cx);

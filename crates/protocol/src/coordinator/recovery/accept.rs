@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 
 use super::Recovery;
 use super::plan::{IF_GONE, IF_NEW, wait};
+use super::reserve::Finding;
 use super::salvage::{alternatives, newest_in_memory, other_history, reach};
 use super::search::Search;
 use crate::commit::{CommitRecord, store_name};
@@ -47,6 +48,8 @@ struct Salvaged {
     is_unreplayable: bool,
     /// No state of the chosen history is left, and this is of another.
     is_of_other_history: bool,
+    /// The record's snapshot is a reserve that no hash can check.
+    is_unverified: bool,
 }
 
 impl Salvaged {
@@ -76,7 +79,8 @@ impl Recovery {
             return self.end(cx, id, Answer::Refused(why));
         }
         let salvaged = self.salvage(cx, id, chosen, store)?;
-        let doubts = overruled.iter().map(|(doubt, _)| *doubt).collect();
+        let unverified = salvaged.is_unverified.then_some(Doubt::UnverifiedState);
+        let doubts = overruled.iter().map(|(doubt, _)| *doubt).chain(unverified).collect();
         let kept = salvaged.kept_of_chosen();
         let gives_up_a_store = cx.decisions.gives_up_store() && chosen.store.is_some();
         let at_risk = BTreeSet::from_iter(chosen.kept.iter().filter(|_| gives_up_a_store).map(|it| it.step));
@@ -108,7 +112,8 @@ impl Recovery {
                  this command while no worker is running."
             )
         });
-        let notes = retried + &self.describe_contest(cx);
+        let notes =
+            retried + &self.describe_contest(cx).unwrap_or_else(|| describe_unconfirmed(cx).unwrap_or_default());
         let describe = |is_accepted| {
             // Once it is done, the leader says which of them were left behind.
             let at_risk = if is_accepted { String::new() } else { loss.describe_kept_steps() };
@@ -200,16 +205,16 @@ impl Recovery {
     }
 
     /// The command may end a contest too, although `instep status` may have named only another wait.
-    fn describe_contest(&self, cx: &Context) -> String {
+    fn describe_contest(&self, cx: &Context) -> Option<String> {
         if (cx.job.contest.is_none() && self.hosts_in_doubt(cx) == 0) || cx.job.hash_after(cx.job.agreed).is_some() {
-            return String::new();
+            return None;
         }
         let outcome = if self.remaining_contest(cx, &cx.job).is_some() || self.hosts_in_doubt(cx) > 1 {
             "Their hosts are still running. To choose, first stop the host that you don't trust."
         } else {
             "With --accept-data-loss, those that are still running are believed."
         };
-        format!("\nWorkers have had different hashes of the result of step {}. {outcome}", cx.job.agreed)
+        Some(format!("\nWorkers have had different hashes of the result of step {}. {outcome}", cx.job.agreed))
     }
 
     /// Whether a worker is there that may replay what others could not. Steps that are whole are not given up meanwhile.
@@ -230,8 +235,13 @@ impl Recovery {
         let last_kept = self.held_steps(cx, chosen).last().map_or(chosen.step, |last| last.step);
         let ours = ours.filter(|answer| answer.applied <= Some(last_kept));
         let in_memory = ours.filter_map(|answer| newest_in_memory(chosen, answer)).max();
-        let mut best =
-            Salvaged { record: chosen.clone(), kept: in_memory, is_unreplayable: false, is_of_other_history: false };
+        let mut best = Salvaged {
+            record: chosen.clone(),
+            kept: in_memory,
+            is_unreplayable: false,
+            is_of_other_history: false,
+            is_unverified: false,
+        };
         if in_memory.is_some() && in_memory == chosen.state() {
             return Ok(best);
         }
@@ -241,7 +251,8 @@ impl Recovery {
         let limit = replay_limit(cx, chosen).filter(|_| !self.may_replay_again());
         let named = self.newest_state(cx, chosen).reserve.clone();
         let have_archives_answered = self.seek_in_archives(cx, chosen);
-        let hosts_reserves = [self.hosts_reserves(cx, chosen), self.shared_reserves(cx, chosen)].concat();
+        let hosts_reserves = self.all_reserves(cx, chosen, Finding::Sound);
+        let unverified = self.all_reserves(cx, chosen, Finding::Unverified);
         let search = self.search.get_or_insert_with(|| Search::begin(decision, chosen, store));
         let searching = || wait(Awaited::Answers, "the hosts and the store, to check every piece that they hold");
         search.seek(chosen);
@@ -263,6 +274,7 @@ impl Recovery {
         others.retain(|other| other.snapshot.as_ref().is_some_and(|snapshot| search.may_be_whole(snapshot)));
         search.seek_older();
         others.iter().for_each(|other| search.seek(other));
+        named.iter().filter_map(|reserve| reserve.in_place_of(chosen)).for_each(|record| search.seek(&record));
         search.advance(cx);
         if !search.is_idle(cx) || !search.has_waited_for_hosts(cx) || !have_archives_answered {
             return searching();
@@ -297,6 +309,12 @@ impl Recovery {
                 best = Salvaged { record, kept, ..best };
             }
         }
+        for record in unverified.iter().filter_map(|reserve| reserve.in_place_of(chosen)) {
+            let kept = reach(&record, &search.found, limit);
+            if kept > best.kept {
+                best = Salvaged { record, kept, is_unverified: true, ..best };
+            }
+        }
         if best.kept.is_none() {
             let sighted = self.sightings.of(chosen.job).map(|sighting| (&sighting.record, sighting.committed));
             let all = sighted.chain(search.older.values().rev().map(|record| (record, record.confirmed)));
@@ -324,6 +342,17 @@ impl Recovery {
     }
 }
 
+/// The command also ends the wait for a second hash of a sole survivor's result.
+fn describe_unconfirmed(cx: &Context) -> Option<String> {
+    (cx.job.wants_second_opinion() && (cx.job.veteran_count() == 1 || cx.job.reserve.is_some())).then(|| {
+        format!(
+            "\nNo second worker has confirmed the result of step {}. If the saved data can't check it, --accept-data-loss \
+             takes the state that is left as it is, unverified.",
+            cx.job.agreed
+        )
+    })
+}
+
 /// The last step of `chosen` that could be replayed, if the workers that last tried didn't get to its end.
 fn replay_limit(cx: &Context, chosen: &CommitRecord) -> Option<Step> {
     cx.job.replay_limit.filter(|limit| limit.applies_to(chosen)).map(|limit| limit.step)
@@ -348,6 +377,14 @@ fn describe(loss: &Loss, salvaged: &Salvaged, overruled: &Overruled, is_accepted
             format!("The job {goes_on} after {from}, the newest that is known to be committed.")
         }
     };
+    if salvaged.is_unverified {
+        report.push_str(
+            "\nThat state is unverified: one worker has saved it, and no hash is left to show that this worker had not drifted.",
+        );
+    }
+    if salvaged.is_unverified && !is_accepted {
+        report.push_str(" To do without it, stop the hosts that have it, and run this command again.");
+    }
     if is_unreplayable {
         report.push_str("\nThe workers that last tried could not replay those steps with the saved hashes.");
     }
