@@ -58,7 +58,7 @@ A worker with two ranks' batches called `on_train_batch_start` twice in a step, 
 | --- | --- |
 | Refuse a changed buffer in that hook, as in `on_train_batch_end`. | It would refuse a hook that only sets a buffer from the step's number. And the obvious way round it, moving the line into `training_step`, has the same bug. Not built. |
 | Refuse a buffer that a worker's second batch changes again. | With one batch for each worker nothing shows, so the refusal would come at a resize. Not built. |
-| **Begin each batch with the step's buffers, and combine the results as the job combines the workers'.** | Chosen. It covers every hook, the forward pass and the Trainer, and gives DDP's answer on any number of workers. |
+| **Begin each batch with the step's buffers, and combine the results as the job combines the workers'.** | Chosen. It covers every hook, the forward pass and the Trainer, and gives DDP's answer on any number of workers. The script above with its average in that hook ends with 0.9583 under DDP, on one worker and on two. |
 
 An accumulation's batches follow each other under the stock trainers, which they can't do on several workers. So there a changed buffer is refused. BatchNorm's statistics are exempt, since training doesn't read them, and refusing them would refuse most vision models.
 A worker with several batches now compares its buffers after each, and copies those that changed. That cost was not measured. A model without persistent buffers, such as a Llama, pays nothing.
@@ -80,6 +80,11 @@ The test of a new writer showed that a joiner's `on_train_begin` froze a layer a
 Both are the job's state, so whatever a later process's first hooks do to them is now undone.
 
 If the writer died just before a program's `broadcast`, another worker's value took its place, and that is usually a placeholder. The survivors now fail, and their next processes repeat the step's end with a writer. It costs a restart in a rare moment.
+
+## How it was checked
+- Jobs of 0.2.0 and of 594fb2cb that were splitting their batch were killed in step 11 of 12, under both trainers. All went on to the weights of a new job, with the old batch size and with half of it.
+- The two examples, on a tiny model without dropout and with one of two workers killed, ended within 1e-7 of two ranks of DDP.
+- The differential test drew 111 cases for the two trainers with seed 325293, and 110 equalled the stock training. In the other, [a worker came after an early stop](bugs/joiner-after-an-early-stop.md) and waited, which is an older bug.
 
 ## What is left
 - A variable or a callback's attribute that a batch's hook updates counts one process's batches. Nothing tells it from one that is meant to.
