@@ -19,11 +19,13 @@ impl Host {
         let silent = self.workers.iter().filter_map(|(serial, worker)| Some((*serial, worker.silence(self.cx.now)?)));
         let flushing = self.workers.iter().filter(|(_, worker)| worker.is_held_by_saving());
         self.evaluations.retain(|serial| self.workers.contains_key(serial));
+        let is_first = std::mem::take(&mut self.is_newly_welcomed);
         let mut beat = Heartbeat {
             excused: self.evaluations.excused(&self.cx, &self.crew.0),
             flushing: flushing.map(|(serial, _)| *serial).collect(),
             silent: silent.collect(),
-            archive_digests: std::mem::take(&mut self.are_digests_due).then(|| self.archive.digests()),
+            archive_digests: is_first.then(|| self.archive.digests()),
+            ages: is_first.then(|| self.ages.report()),
             lease: self.supply.lease,
             reads_snapshot: self.supply.reads_snapshot(),
             synced_snapshot: self.witness.synced_snapshot(),
@@ -33,6 +35,7 @@ impl Host {
             unrecorded_snapshots: disk_snapshots::unrecorded(&self.cx, self.witness.synced_snapshot()),
             keeps_older_state: self.witness.keeps_older_state(),
             has_earlier_copies: self.earlier_copies.confirm(self.cx.id(), &self.cx.job.commit),
+            keeps_disk_for: self.departure.keeps_disk_for,
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             disk_room: self.cx.disk.room,
             budget: self.cx.budget,

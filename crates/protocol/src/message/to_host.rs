@@ -16,6 +16,7 @@ use crate::membership::HostInfo;
 use crate::piece::ObjectName;
 use crate::plan::Plan;
 use crate::saved::Extent;
+use crate::step_ages::AgeReport;
 use crate::tensor::Key;
 use crate::{AttemptId, Serial, Step};
 
@@ -41,6 +42,7 @@ pub enum ToHost {
         store: Option<String>,
         /// The host asks for relays before it downloads the snapshot.
         is_in_herd: bool,
+        ages: AgeReport,
     },
     Entry(Entry),
     /// For the host's [`Uplink`](crate::delegation::Uplink).
@@ -180,4 +182,11 @@ pub enum ToHost {
     Evaluation(Serial, EvaluationId, EvaluationReply),
     /// A learner reads the pieces from this step on, although a record may release them. Repeated while that holds.
     HoldFrom(Option<Step>),
+    /// The hash of this attempt's result, or `None` if only a further step or a replay can show it.
+    ConfirmedHash(AttemptId, Option<u64>),
+    /// A host that holds the job's initial state is alive, so this one is part of the same try.
+    FirstStateIsHeld,
+    /// The operator's decision with this id may close the store at any moment, after which the job needs the disks. `None`
+    /// takes that back. The host acknowledges it in `Heartbeat::keeps_disk_for`.
+    KeepDiskFor(Option<u64>),
 }

@@ -641,7 +641,7 @@ fn a_running_leader_names_a_reserve_whose_hash_only_the_archive_has() {
 
 /// The oracle objects if the job goes on from the drifted state.
 #[test]
-fn an_archive_that_is_empty_or_has_two_hashes_makes_no_reserve_count() {
+fn an_archive_that_is_empty_or_has_two_hashes_verifies_no_reserve() {
     for is_empty in [true, false] {
         with_short_steps().play(|job| {
             leave_for_long(job, true);
@@ -653,6 +653,21 @@ fn an_archive_that_is_empty_or_has_two_hashes_makes_no_reserve_count() {
                 |disk| if is_empty { disk.archived_hashes.clear() } else { disk.archived_hashes.push(own) },
             );
             (2..6).for_each(|host| job.lose_disk(host));
+            if !is_empty {
+                return expect_recovery_from(job, 0);
+            }
+            job.end_all_faults();
+            job.start_all();
+            job.run_for(secs(10));
+            let offer = format!("{:?}", job.decide(DecisionKind::Recover, false));
+            assert!(
+                offer.contains(&format!("after step {}", snapshot.step)) && offer.contains("unverified"),
+                "{offer}"
+            );
+            job.lose_disk(0);
+            job.run_for(secs(10));
+            let offer = format!("{:?}", job.decide(DecisionKind::Recover, false));
+            assert!(offer.contains("from the beginning") && !offer.contains("unverified"), "{offer}");
             expect_recovery_from(job, 0);
         });
     }
@@ -832,6 +847,9 @@ fn it_hands_its_state_to_new_hosts_if_the_cut_ends_before_its_machine_and_its_di
             job.lose_disk(0);
             job.run_for(secs(10));
             job.start_host(0);
+            if job.ledger().reserve.as_ref().is_some_and(|reserve| !reserve.is_compared) {
+                job.accept_unverified_state();
+            }
             job.expect_within(secs(60), "the job goes on", |job| job.committed() > step + 3);
         });
     }
@@ -1298,9 +1316,7 @@ fn a_starting_leader_repeats_an_order_that_was_ignored() {
     });
 }
 
-/// A limit: journal/bugs/reserve-whose-hash-was-dropped.md.
 #[test]
-#[should_panic(expected = "is lost")]
 fn a_reserve_is_used_although_no_disk_that_had_its_hash_is_left() {
     with_short_steps().play(|job| {
         let step = leave_for_long(job, false);

@@ -4,6 +4,7 @@ use std::ops::Deref;
 use std::time::Duration;
 
 use super::failed_copies::FailedCopies;
+use super::outside_loops::OutsideLoops;
 use crate::clock::ms;
 use crate::commit::RecordId;
 use crate::membership::HostInfo;
@@ -20,6 +21,8 @@ pub struct Peer {
     pub hello: Hello,
     pub connected: Time,
     pub heard: Time,
+    /// When the leader last gave it a way round a quiet delegate.
+    way_restored: Time,
     /// Since when it has been heard, and has heard the leader, without a gap.
     pub in_touch_since: Time,
     pub beat: Heartbeat,
@@ -35,6 +38,7 @@ pub struct Peer {
     pub reachable: Option<Reachable>,
     /// `None` until it has sent one to this leader on this link.
     pub roster: Option<Roster>,
+    pub outside_loops: OutsideLoops,
     /// The last epoch that changed its crew.
     pub changed: Epoch,
     /// Since when it has had candidates.
@@ -124,6 +128,7 @@ impl PeerEntry {
             hello,
             connected: now,
             heard: now,
+            way_restored: Time::ZERO,
             in_touch_since: now,
             beat: Heartbeat::default(),
             beaten: now,
@@ -132,6 +137,7 @@ impl PeerEntry {
             bare_pings: 0,
             reachable: None,
             roster: None,
+            outside_loops: OutsideLoops::default(),
             changed: Epoch(0),
             applied: None,
             goodbye: None,
@@ -150,14 +156,20 @@ impl PeerEntry {
         (peer.roster, peer.applied, peer.changed) = (None, None, Epoch(0));
         (peer.beat, peer.bare_pings, peer.goodbye) = (Heartbeat::default(), 0, None);
         (peer.store, peer.reachable) = (StoreAccess::Unchecked, None);
+        peer.outside_loops = OutsideLoops::default();
     }
 
-    /// Returns how long the silence before this sign of life was.
+    /// Returns how long the silence before this sign of life was, as far as it was the host's own.
     pub(super) fn hear(&mut self, now: Time, was_silent: bool) -> Duration {
         if was_silent || self.beat.misses_leader {
             self.0.in_touch_since = now;
         }
-        now.saturating_sub(std::mem::replace(&mut self.0.heard, now))
+        now.saturating_sub(std::mem::replace(&mut self.0.heard, now).max(self.way_restored))
+    }
+
+    /// Its silence so far was the leader's wait for its delegate. If that counted as a delay, it would lengthen the next such wait.
+    pub fn handle_way_restored(&mut self, now: Time) {
+        self.0.way_restored = now;
     }
 
     /// Its silence is counted from then on, unless it has been heard since.
@@ -195,6 +207,7 @@ impl PeerEntry {
             roster.candidates.clear();
         }
         self.0.applied = (!roster.candidates.is_empty()).then(|| self.0.applied.unwrap_or(now));
+        self.0.outside_loops.handle_roster(now, &roster);
         self.0.roster = Some(roster);
     }
 
