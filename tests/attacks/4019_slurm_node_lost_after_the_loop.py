@@ -1,16 +1,17 @@
-"""deploy/slurm/train.sbatch runs a job on two nodes. Both train to the end, and one is killed while its program works on after
+"""deploy/slurm/train.sbatch runs a job on two nodes. Both train to the end, and one is killed while its program works
+on after
 the loop, as when it saves the model. Small scripts stand for Slurm's commands.
 
-Right: the script doesn't exit with 0, although the job has finished. This guards against too simple a fix of scenario 4010.
+Right: the script doesn't exit with 0, although the job has finished. This guards against too simple a fix of scenario
+4010.
 
 Control: both nodes stay, and the script exits with 0.
 """
 
 import signal
 
-from lib_3201 import signal_host, start_batch
-
 from harness import CONTROL, expect, main, need
+from lib_3201 import signal_host, start_batch
 
 
 def scenario(lab):
