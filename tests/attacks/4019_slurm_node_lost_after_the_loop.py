@@ -1,6 +1,5 @@
 """deploy/slurm/train.sbatch runs a job on two nodes. Both train to the end, and one is killed while its program works
-on after
-the loop, as when it saves the model. Small scripts stand for Slurm's commands.
+on after the loop, as when it saves the model. Small scripts stand for Slurm's commands.
 
 Right: the script doesn't exit with 0, although the job has finished. This guards against too simple a fix of scenario
 4010.
