@@ -148,8 +148,12 @@ fn a_repair_does_not_wait_for_silent_members_that_have_not_reported_the_last_res
         job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace"));
         let last = job.committed();
         job.release(puts);
-        job.expect_within(secs(2), "the survivor's state is saved", |job| job.ledger().reserve.is_some());
-        job.accept_unverified_state();
+        // In some timings a second hash has got out before the power went.
+        let is_reserved = |job: &Script| job.ledger().reserve.is_some();
+        job.expect_within(secs(2), "the state is saved", |job| is_reserved(job) || job.committed() > last);
+        if is_reserved(job) {
+            job.accept_unverified_state();
+        }
         job.expect_within(secs(6), "the job goes on", |job| job.committed() > last + 3);
         job.settle();
     });
