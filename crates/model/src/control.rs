@@ -60,6 +60,11 @@ pub enum Output {
 }
 
 impl Control {
+    /// Whether it leads, and nothing but a lost host or an operator can confirm the sole survivor's state.
+    pub fn awaits_operator(&self) -> bool {
+        self.machine.status().waiting_for.is_some_and(|reason| reason.contains("unverified, run `instep recover`"))
+    }
+
     pub fn new(process: Process, copies: u32, by_snapshots: bool) -> Self {
         let (address, seed) = (format!("control-{}", process % PAIR), process as u64);
         let save = if by_snapshots { SaveMode::Snapshots } else { SaveMode::Log };

@@ -11,7 +11,7 @@ use crate::{Move, Rule, Sight};
 
 /// The job is started in one fixed order, and exploring begins once this step is committed.
 pub const WARM_UP: Step = Step(1);
-const PROGRESS: &str = "every path ends with all steps committed, or with a blackout settled";
+const PROGRESS: &str = "every path ends with all steps committed, a blackout settled, or an operator named";
 
 /// How many of each fault may happen. Each may come in any state.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -165,7 +165,11 @@ impl Model for Stage {
 
     fn properties(&self) -> Vec<Property<Self>> {
         let done = |stage: &Self, world: &World| {
-            (world.recovered && !stage.scenario.resumes) || world.oracle.committed() == stage.scenario.last()
+            // With one copy, a host that is lost for good takes along what would check the survivor's last step.
+            let may_need_operator = stage.scenario.copies == Some(1) && stage.scenario.faults.crashes > 0;
+            (world.recovered && !stage.scenario.resumes)
+                || world.oracle.committed() == stage.scenario.last()
+                || (may_need_operator && world.awaits_operator())
         };
         let rules = Rule::all().map(|(.., property)| property);
         let sights = Sight::all().map(|(.., property)| property);

@@ -98,6 +98,11 @@ impl Stage {
 }
 
 impl World {
+    /// See [`Control::awaits_operator`].
+    pub fn awaits_operator(&self) -> bool {
+        self.controls.iter().any(|control| control.awaits_operator())
+    }
+
     /// Empty disks, an empty ledger, and a first coordinator that has claimed it and is told to create the job.
     pub fn new(stage: &Stage) -> Self {
         let Scenario { pace, flaw, .. } = stage.scenario;
