@@ -298,6 +298,22 @@ def test_a_worker_may_have_a_set_that_the_others_lack(cluster):
     assert [each.names for each in cluster.events("names")] == [["loss"]] * 6
 
 
+def test_a_worker_without_samples_reads_nothing_before_the_beginning():
+    import torch
+
+    import instep.torch
+
+    data, model = shards(4, begins_at=8), torch.nn.Linear(1, 1)
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), global_batch=4, start_step=2) as job:
+        sampler = data.sampler(job)
+        loader = torch.utils.data.DataLoader(data, batch_sampler=sampler, collate_fn=list)
+        step = next(steps := job.steps())
+        step.samples.clear()
+        sampler._begin_step(step)
+        assert sampler._fetch(step, loader, None)[1] is None
+        steps.close()
+
+
 def test_a_position_before_the_beginning_is_an_error():
     with pytest.raises(instep.UsageError, match="position 7 comes before this data set"):
         shards(4, begins_at=8)[7]

@@ -27,7 +27,8 @@ class ShardsSampler(Sampler):
         def describe() -> SamplerArguments:
             return SamplerArguments(len(data), data.fingerprint, True, data.content)
 
-        self._join(job, Claim(describe, data.begins_at if self._has_own_beginning else begins_at, missed, _REMEDY))
+        claim = Claim(describe, data.begins_at if self._has_own_beginning else begins_at, missed, _REMEDY)
+        self._join(job, claim, lowest_index=data.begins_at or 0)
 
     def index(self, position: int) -> int:
         if self._has_own_beginning:

@@ -21,7 +21,9 @@ class Orders(Iterator[list[Any]]):
     The job may be read only while the loop waits in `fetch`, so that leaves some orders for such a thread.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, padding: int) -> None:
+        """`padding` is any index that the data set has."""
+        self._padding = padding
         self._lock = threading.Lock()
         self._given: deque[list[int]] = deque()
         self._awaited: tuple[list[int], Guess] | None = None
@@ -41,7 +43,7 @@ class Orders(Iterator[list[Any]]):
                 order = guess(len(self._given) - self._given.index(label) if label in self._given else 0)
             self._given.append(order.label)
         # A loader can't collate nothing, so an empty batch is padded with an item that nobody sees.
-        return order.items or [0]
+        return order.items or [self._padding]
 
     def fetch(self, label: list[int], guess: Guess, next_batch: Callable[[], Any]) -> Any:
         """Returns the batch with this label, and drops those before it."""

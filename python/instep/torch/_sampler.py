@@ -67,13 +67,14 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
         arguments = SamplerArguments(size, whole_number("seed", seed) if shuffle else 0, bool(shuffle))
         self._join(job, Claim(lambda: arguments, begins_at, missed))
 
-    def _join(self, job: Job, claim: Claim) -> None:
+    def _join(self, job: Job, claim: Claim, lowest_index: int = 0) -> None:
         self._job = job
+        self._lowest_index = lowest_index
         self._claim = claim
         self._size = claim.arguments.size
         job._training.sampling.note_made(self, claim)
         self._step: Step | None = None
-        self._orders = Orders()
+        self._orders = Orders(lowest_index)
         self._is_opening = False
         """Whether `steps` is starting its iterator. Any other would take from `_orders`, and shift later batches."""
 
@@ -132,7 +133,7 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
 
         if batches is None or self._orders.is_closed:
             batches, self._orders.is_closed = None, True
-            self._orders, self._is_opening = Orders(), True
+            self._orders, self._is_opening = Orders(self._lowest_index), True
         batch = self._orders.fetch(self._label(step.samples), guess, next_batch)
         assert batches is not None
         return batches, batch if step.samples else None
