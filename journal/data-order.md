@@ -30,6 +30,16 @@ A pool may be forked before the state is loaded, and a loader's process may make
 
 A sampler that takes over begins a whole pass, so other data may enter with it.
 
+## A set for each file or epoch
+At first, a new set could enter only if the process had made all that the job was using. An independent review ran a loop that makes each file's set when it gets there. A step that read the end of one file and the start of the next left both in use, so every worker that had started since was refused at the following file.
+
+| option | verdict |
+| --- | --- |
+| Trust a set that is made after the process's first step. | A changed source of a mixture may be made that late too. |
+| Trust a set that is read from its start. | So is a rare source of a mixture, for many steps. |
+| Forget a set whose pass is finished. | A job that has had one whole pass would go on in the middle of a pass over more shards. |
+| **Both of the last two** | Chosen. One pass ends and another begins, so no item repeats within either. Each is judged to within one batch, since programs leave a short rest out. |
+
 ## How members agree
 Members must submit the same names, but one may have read a set that another has not. So the sets can't be named in tensors, as samplers are. Each member submits one tensor whose shape depends only on the state, and the step takes the maximum.
 A list of new sets has its rank in the upper half of every number, so the maximum is one member's whole list. A second copy with the negated rank shows any rival.
@@ -38,12 +48,14 @@ A member waits for the result only if it would change an order. So a conflict is
 Jobs without `instep.data` send no such tensor. If only some members have a data set, the first attempt is a mismatch, which all members see, and from then on all send it.
 
 ## Cost
-- The tensor has 1,544 bytes, and 56 for each data set. On a busy machine, a step that does nothing else took 0.84 to 0.89 ms of processor time in place of 0.52 to 0.59, and reading an item at best 11 µs in place of 7.
+- The tensor has 1,544 bytes, and 56 for each data set. A step visits only the sets that it has read. On a busy machine, a step that does nothing else took 0.84 to 0.89 ms of processor time in place of 0.52 to 0.59, and reading an item at best 11 µs in place of 7.
 - A held-out set that is read inside a step counts as the job's, and can't be replaced without `begins_at`.
 - A loader that fetches ahead may begin a pass before the job does. New sizes then take effect one pass later.
 
 ## What is left
 - An older job has no order in its state, and takes that of its first resume.
+- A joiner with other data is not seen if its first step begins a pass, and no other member has a position of that pass in it. A program with a set for each epoch looks the same.
+- A program that makes its sets on demand, and reads them only between steps, is refused when it resumes in a later set.
 - Items that the program copies out before its loop are its own array.
 - Eight new sets enter in one step. If a job is restarted with other data before the rest have entered, those are not compared.
 - A program that makes the old data set and reads the new one at bare positions looks like one that [subtracts an offset](bugs/2402-second-set-of-shards-begins-in-mid-pass.md).

@@ -1,5 +1,6 @@
 """The order of an `instep.data` set is a part of the job, however the program reads it."""
 
+import functools
 import gc
 import multiprocessing
 import os
@@ -282,6 +283,43 @@ def test_a_resumed_program_may_leave_out_the_sets_that_the_job_has_gone_on_from(
     run_here(cluster, program, {"epochs": range(3), "last": 7})
     run_here(cluster, program, {"epochs": range(2, 4), "last": 12})
     assert sorted(items) == sorted([*range(SHARD)] * 4)
+
+
+def make_sets_on_demand(cluster, until, *, has_one_for_each, seed=0):
+    """The batch doesn't divide a set, so some steps read two."""
+
+    @functools.cache
+    def made(number):
+        return shards(10, 1, seed=seed + number)
+
+    def program():
+        items = []
+        with instep.join({}, id, global_batch=10) as job:
+            for step in job.steps(until):
+                own = [made(it // SHARD)[it % SHARD if has_one_for_each == "file" else it] for it in step.samples]
+                assert step.commit()
+                items.extend(own)
+        return items
+
+    return run_here(cluster, program)
+
+
+@pytest.mark.parametrize("kind", ["file", "epoch"])
+def test_a_resumed_program_need_not_make_the_sets_that_the_job_has_finished(cluster, kind):
+    items = [it for until in (3, 6, 12, 24) for it in make_sets_on_demand(cluster, until, has_one_for_each=kind)]
+    assert sorted(items) == sorted([*range(SHARD)] * 10)
+
+
+def test_a_set_that_is_made_on_demand_is_compared_too(cluster):
+    make_sets_on_demand(cluster, 3, has_one_for_each="file")
+    with pytest.raises(instep.StateMismatch, match="trained twice"):
+        make_sets_on_demand(cluster, 4, has_one_for_each="file", seed=100)
+
+
+def test_more_shards_are_refused_after_a_whole_pass_too(cluster):
+    train(cluster, "numpy", 4, SIZE // 4)
+    with pytest.raises(instep.StateMismatch, match=f"begins_at={SIZE} "):
+        train(cluster, "numpy", 4, SIZE // 4 + 1, count=5)
 
 
 def with_a_set_on_one_worker():

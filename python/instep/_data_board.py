@@ -41,7 +41,8 @@ _ROW = np.dtype(
         ("key", np.int64, len(Key._fields)),
         # The value of `steps` when the set was last made, or 0 if that was for an earlier job.
         ("made_in", np.int64),
-        ("is_read_in_a_step", np.int64),
+        # One more than the highest position that a step has read since the last report, or 0.
+        ("end_in_a_step", np.int64),
         # One more than the last pass that has been read.
         ("passes", np.int64),
         # Under 0.2.0 either of these gave other items.
@@ -154,7 +155,7 @@ def begin_job() -> Board:
     _board.publish(DataOrders())
     _board.header["steps"], _board.header["is_in_a_step"] = 1, 0
     rows = _board.rows()
-    for name in "made_in", "is_read_in_a_step", "passes", "has_numpy_positions", "shards_before_joining":
+    for name in "made_in", "end_in_a_step", "passes", "has_numpy_positions", "shards_before_joining":
         rows[name] = 0
     for entry in list(_entries):
         entry.note_made()
@@ -167,6 +168,8 @@ class Entry:
     def __init__(self, key: Key, shards_before_joining: int = 0) -> None:
         self.key = key
         self.shards_before_joining = shards_before_joining
+        self._period = 2**62 // key.size * key.size
+        """The positions of a set that begins late may not fit into a row."""
         self._board, self._index = _board, _board.index_of(key)
         self._stages: tuple[DataOrders | None, tuple[Stage, ...]] = None, ()
         _entries.add(self)
@@ -185,14 +188,14 @@ class Entry:
         row = self._row()
         row["made_in"], row["shards_before_joining"] = _board.header["steps"], self.shards_before_joining
 
-    def note_read(self, lap: int, *, is_numpy: bool) -> None:
-        row = self._row()
+    def note_read(self, position: int, *, is_numpy: bool) -> None:
+        row, lap = self._row(), position // self.key.size
         if row["passes"] <= lap:
             row["passes"] = lap + 1
         if not row["made_in"]:
             self.note_made()
         if _board.header["is_in_a_step"]:
-            row["is_read_in_a_step"] = 1
+            row["end_in_a_step"] = max(row["end_in_a_step"], position % self._period + 1)
             if is_numpy:
                 row["has_numpy_positions"] = 1
 

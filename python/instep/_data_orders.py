@@ -32,9 +32,15 @@ class DataOrder(NamedTuple):
     stages: tuple[Stage, ...]
     is_in_use: bool = True
     """Whether the job has not gone on to other data since it was last read."""
+    is_finished: bool = False
+    """Whether the last step that read it has left less than one batch of a pass."""
 
     def stages_with(self, sizes: Sizes) -> tuple[Stage, ...]:
         return self.stages if sizes == self.stages[-1].sizes else (*self.stages, Stage(self.passes, sizes))
+
+    def read_up_to(self, end: int) -> "DataOrder":
+        """After a step that has read no position from `end` on."""
+        return self._replace(is_in_use=True, is_finished=-end % self.size < self.stages[-1].sizes.global_batch)
 
 
 @dataclass(frozen=True)

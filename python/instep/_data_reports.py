@@ -19,7 +19,8 @@ MOST_NEW = 8
 _NOTHING = -(2**63)
 _USE = np.dtype(
     [
-        ("is_read", np.int64),
+        # One more than the highest position that the step has read.
+        ("end", np.int64),
         # No step has come between making this data set and making the member's newest.
         ("is_among_newest", np.int64),
         ("passes", np.int64),
@@ -74,19 +75,26 @@ class Report:
         """The list that the job takes, and another if any member has offered one."""
         return _new_sets(self._fields["best"]), _new_sets(self._fields["worst"])
 
+    def is_finished(self, order: DataOrder) -> bool:
+        """Whether it is after this step."""
+        end = int(self.uses[self._orders.indexes[order]]["end"])
+        return (order.read_up_to(end) if end > 0 else order).is_finished
+
     def has_several_sizes(self, index: int) -> bool:
         use = self.uses[index]
         return bool(use["sizes"][0] > 0 and (use["sizes"] != -use["negated_sizes"]).any())
 
     def orders_after(self) -> DataOrders:
         """When a data set enters, the job has gone on from those that are neither read nor made beside it."""
-        new, orders = _new_sets(self._fields["best"]), []
-        for order, use in zip(self._orders.all, self.uses, strict=True):
+        new, orders = _new_sets(self._fields["best"]), list(self._orders.all)
+        for index in np.flatnonzero(self.uses["is_among_newest"] <= 0) if new else ():
+            orders[index] = orders[index]._replace(is_in_use=False)
+        for index in np.flatnonzero(np.maximum(self.uses["passes"], self.uses["end"]) > 0):
+            order, use = orders[index], self.uses[index]
             if use["passes"] > order.passes:
                 stages = order.stages_with(Sizes(*use["sizes"].tolist()))
                 order = order._replace(passes=int(use["passes"]), stages=stages)
-            stays = order.is_in_use and (not new or use["is_among_newest"] > 0)
-            orders.append(order._replace(is_in_use=bool(stays or use["is_read"] > 0)))
+            orders[index] = order.read_up_to(int(use["end"])) if use["end"] > 0 else order
         orders += [
             DataOrder(key.identity, key.size, key.begins_at, passes, (Stage(0, key.sizes),)) for key, passes in new
         ]

@@ -5,31 +5,50 @@
 | a set that the job is using | It has got the job's order, whatever its batch sizes are. |
 | another, and the program has made all that the job is using | It enters the job. |
 | another, whose `begins_at` is not before this step | It enters the job. |
+| another, at the start of a pass, and the job has finished a pass of each that the program lacks | It enters the job. |
 | another, and a new sampler begins a pass with this step | It enters the job. |
 | another | `StateMismatch`. |
 | another than a second member, and neither has made the other's | `StateMismatch`. |
 """
 
 import contextlib
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 
 from . import _native
 from ._data_board import Key, begin_job
-from ._data_orders import DataOrder
+from ._data_orders import DataOrder, DataOrders
 from ._data_reports import MOST_NEW, NAME, New, Report
 from ._errors import MismatchError, Refused, StateMismatch
 from ._structure import Structure
+from ._tensors import Array
 
 _HARM = "so some items would be trained twice and others never"
 _SAME_EVERYWHERE = "hint: give every worker the same data and options, and don't add a rank to the seed"
+
+
+class _Matches(NamedTuple):
+    """For each row of the board, the job's order that it follows. A step then visits only the rows that it has read."""
+
+    orders: DataOrders
+    indexes: Array
+    """-1 if the job has none."""
+    passes: Array
+
+    @staticmethod
+    def of(orders: DataOrders, rows: Any) -> "_Matches":
+        found = [orders.find(key.identity, key.sizes) for key in map(Key._make, rows["key"].tolist())]
+        indexes = [orders.indexes[order] if order else -1 for order in found]
+        passes = [order.passes if order else np.iinfo(np.int64).max for order in found]
+        return _Matches(orders, np.array(indexes, np.int64), np.array(passes, np.int64))
 
 
 class DataWatch:
     def __init__(self) -> None:
         self.board = begin_job()
         self._structure: Structure
+        self._matches = _Matches.of(DataOrders(), self.board.rows())
         self._has_had_a_step = False
         self._step: object = None
         self._first_positions: list[int] = []
@@ -67,16 +86,22 @@ class DataWatch:
         return is_about_report
 
     def report(self) -> "OwnReport | None":
-        rows = self.board.rows()
-        if not (self._reports or self._structure.data.all or rows["is_read_in_a_step"].any()):
+        rows, orders = self.board.rows(), self._structure.data
+        if not (self._reports or orders.all or (len(rows) and rows["end_in_a_step"].any())):
             return None
-        return OwnReport(self._structure, rows, self._first_positions, has_new_sampler=self.has_new_sampler)
+        if self._matches.orders is not orders or len(self._matches.indexes) != len(rows):
+            self._matches = _Matches.of(orders, rows)
+        return OwnReport(
+            self._structure, rows, self._matches, self._first_positions, has_new_sampler=self.has_new_sampler
+        )
 
 
 class OwnReport:
     """This worker's report to one step."""
 
-    def __init__(self, structure: Structure, rows: Any, samples: list[int], *, has_new_sampler: bool) -> None:
+    def __init__(
+        self, structure: Structure, rows: Any, matches: _Matches, samples: list[int], *, has_new_sampler: bool
+    ) -> None:
         self._structure = structure
         self._rows = rows
         self._has_new_sampler = has_new_sampler
@@ -90,28 +115,25 @@ class OwnReport:
         self._handle: int | None = None
         if samples:
             self._report.set_first_position(min(samples))
-        newest = rows["made_in"].max(initial=0)
-        columns = rows["key"][:, 0].tolist(), rows["made_in"].tolist(), rows["is_read_in_a_step"].tolist()
-        for index, (identity, made_in, is_read) in enumerate(zip(*columns, strict=True)):
-            if made_in and (is_read or identity in self._orders.by_identity):
-                self._note(rows[index], is_among_newest=made_in == newest)
+        newest = matches.indexes[rows["made_in"] == rows["made_in"].max(initial=1)]
+        self._report.uses["is_among_newest"][newest[newest >= 0]] = 1
+        for each in ((rows["end_in_a_step"] > 0) | (rows["passes"] > matches.passes)).nonzero()[0].tolist():
+            self._note(rows[each], int(matches.indexes[each]))
         if self._new:
             self._report.offer(sorted(self._new)[:MOST_NEW])
 
-    def _note(self, row: Any, *, is_among_newest: bool) -> None:
-        key, is_read, passes = Key(*row["key"].tolist()), bool(row["is_read_in_a_step"]), int(row["passes"])
-        order = self._orders.find(key.identity, key.sizes)
+    def _note(self, row: Any, index: int) -> None:
+        key, end, passes = Key(*row["key"].tolist()), int(row["end_in_a_step"]), int(row["passes"])
+        order = self._orders.all[index] if index >= 0 else None
         if order and order.is_in_use:
-            row["is_read_in_a_step"] = 0
-        elif is_read:
+            row["end_in_a_step"] = 0
+        elif end:
             self._entering[key] = row
         if order is None:
-            self._new += [New(key, passes)] * is_read
+            self._new.append(New(key, passes))
             return
-        index = self._orders.indexes[order]
         use = self._report.uses[index]
-        use["is_read"] = max(use["is_read"], is_read)
-        use["is_among_newest"] = max(use["is_among_newest"], is_among_newest)
+        use["end"] = max(use["end"], end)
         if passes > max(order.passes, use["passes"]):
             use["passes"], use["sizes"], use["negated_sizes"] = passes, key.sizes, np.negative(key.sizes)
             self._resized += [index] * (key.sizes != order.stages[-1].sizes)
@@ -129,9 +151,11 @@ class OwnReport:
         made = set(map(Key._make, self._rows["key"][self._rows["made_in"] > 0].tolist()))
         identities = {key.identity for key in made}
         lacking = [order for order in self._orders.all if order.is_in_use and order.identity not in identities]
+        unfinished = [order for order in lacking if not result.is_finished(order)]
         for key, row in self._entering.items():
-            if lacking and not self._has_new_sampler and key.begins_at < result.first_position:
-                _refuse(_other_data(key, lacking[0], result.first_position))
+            replaced = unfinished if (row["end_in_a_step"] - 1) % key.size < key.global_batch else lacking
+            if replaced and not self._has_new_sampler and key.begins_at < result.first_position:
+                _refuse(_other_data(key, replaced[0], result.first_position))
             if self._structure.began_earlier and self._orders.find(key.identity, key.sizes) is None:
                 _check_is_read_as_ever(key, row, result.first_position)
         for offer in result.offers():
@@ -169,8 +193,8 @@ def _other_data(key: Key, jobs: DataOrder, position: int) -> str:
         f"windows differ, {_HARM}\n"
         "hint: give every worker and every run the same data, and sort any list of files. To change the data on "
         f"purpose, pass begins_at={position} to the new data set, in this run and all later ones. It then begins a "
-        "pass with this step, and takes the job's positions. If it is only for evaluation, read it between two "
-        "steps"
+        "pass with this step, and takes the job's positions. If the program uses both, make both before its loop. If "
+        "the new one is only for evaluation, read it between two steps"
     )
 
 

@@ -155,7 +155,7 @@ class Shards:
                 )
             own += offset_of_passes(self.begins_at, self._size)
         lap = own // self._size
-        self._entry.note_read(lap, is_numpy=self._window > 1 and isinstance(position, np.integer))
+        self._entry.note_read(own, is_numpy=self._window > 1 and isinstance(position, np.integer))
         return own, next(stage.sizes for stage in reversed(self._entry.stages()) if stage.first_pass <= lap)
 
     def _locate(self, position: int, sizes: Sizes) -> tuple[int, int]:
