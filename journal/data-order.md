@@ -16,6 +16,8 @@ The options that were not chosen were rejected by reasoning.
 | Keep the job's first sizes for good | Right, but after a batch has grown k times, up to k workers read each lane, for ever. |
 | **Keep them to the end of the pass** | Chosen. The state has the number of passes begun, and the sizes of each stage. It changes only when a pass begins. |
 
+Two sets with equal lengths and their own `read` are told apart only by their sizes. When both were doubled, one took the other's order, and 40 of its 240 items were trained twice. That is now refused. The order in which they are made would tell them apart too, but not across processes.
+
 A sampler is compared by a fingerprint that has the sizes. That now has the job's first ones, so the sampler keeps its place.
 
 ## Which data sets are the job's

@@ -322,6 +322,23 @@ def test_more_shards_are_refused_after_a_whole_pass_too(cluster):
         train(cluster, "numpy", 4, SIZE // 4 + 1, count=5)
 
 
+def test_sets_that_differ_only_in_their_batch_sizes_must_keep_those(cluster):
+    def program(until, batch, sizes):
+        sets = [shards(size) for size in sizes]
+        with instep.join({}, id, global_batch=batch) as job:
+            for step in job.steps(until):
+                own = [(it % 2, sets[it % 2][it // 2]) for it in step.samples]
+                assert step.commit()
+                items.extend(own)
+
+    items = []
+    run_here(cluster, program, {"until": 6, "batch": 8, "sizes": (4, 8)})
+    with pytest.raises(instep.StateMismatch, match="global_batch=4, micro_batch=2 and global_batch=8, micro_batch=2"):
+        run_here(cluster, program, {"until": 15, "batch": 16, "sizes": (8, 16)})
+    run_here(cluster, program, {"until": 15, "batch": 16, "sizes": (4, 8)})
+    assert sorted(items) == [(each, item) for each in range(2) for item in range(SIZE)]
+
+
 def with_a_set_on_one_worker():
     held_out = shards(2) if local_rank() else None
     with instep.join({}, lambda update: log("names", names=list(update)), batch=1) as job:

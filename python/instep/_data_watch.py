@@ -9,6 +9,7 @@
 | another, and a new sampler begins a pass with this step | It enters the job. |
 | another | `StateMismatch`. |
 | another than a second member, and neither has made the other's | `StateMismatch`. |
+| one of several that the job tells apart only by their batch sizes, which have changed | `StateMismatch`. |
 """
 
 import contextlib
@@ -132,11 +133,25 @@ class OwnReport:
         if order is None:
             self._new.append(New(key, passes))
             return
+        if end and len(alike := self._orders.by_identity[key.identity]) > 1:
+            self._check_are_told_apart(key, alike)
         use = self._report.uses[index]
         use["end"] = max(use["end"], end)
         if passes > max(order.passes, use["passes"]):
             use["passes"], use["sizes"], use["negated_sizes"] = passes, key.sizes, np.negative(key.sizes)
             self._resized += [index] * (key.sizes != order.stages[-1].sizes)
+
+    def _check_are_told_apart(self, key: Key, alike: list[DataOrder]) -> None:
+        rows = self._rows[(self._rows["made_in"] > 0) & (self._rows["key"][:, 0] == key.identity)]
+        made = {Key(*each).sizes for each in rows["key"].tolist()}
+        jobs = {order.stages[-1].sizes for order in alike}
+        if made - jobs and jobs - made:
+            sizes = " and ".join("global_batch={}, micro_batch={}".format(*each) for each in sorted(jobs))
+            _refuse(
+                f"the job has {len(alike)} orders of {_described(key)}, and only their batch sizes say which is "
+                f"which. This worker has other sizes, {_HARM}\nhint: leave these data sets their sizes, which are "
+                f"{sizes}. Those of join() may change all the same"
+            )
 
     def submit(self, job: _native.Job, ticket: int) -> None:
         """Waits for the others' reports only if this one would change an order. It may be called again."""
