@@ -42,6 +42,8 @@ At first, a new set could enter only if the process had made all that the job wa
 | Forget a set whose pass is finished. | A job that has had one whole pass would go on in the middle of a pass over more shards. |
 | **Both of the last two** | Chosen. One pass ends and another begins, so no item repeats within either. Each is judged to within one batch, since programs leave a short rest out. |
 
+A finished set is also out of use once a newer one enters, or a held-out set that came back would be taken to replace it. It may come back where it stopped, since a slow loader may still be reading its end.
+
 ## How members agree
 Members must submit the same names, but one may have read a set that another has not. So the sets can't be named in tensors, as samplers are. Each member submits one tensor whose shape depends only on the state, and the step takes the maximum.
 A list of new sets has its rank in the upper half of every number, so the maximum is one member's whole list. A second copy with the negated rank shows any rival.
@@ -51,6 +53,7 @@ Jobs without `instep.data` send no such tensor. If only some members have a data
 
 ## Cost
 - The tensor has 1,544 bytes, and 56 for each data set. A step visits only the sets that it has read. On a busy machine, a step that does nothing else took 0.84 to 0.89 ms of processor time in place of 0.52 to 0.59, and reading an item at best 11 µs in place of 7.
+- With 200 data sets, such a step took 3.9 ms while it visited each, and 1.1 ms since. With one it takes 0.83 to 0.89 ms, where 594fb2cb took 0.47 to 0.51.
 - A held-out set that is read inside a step counts as the job's, and can't be replaced without `begins_at`.
 - A loader that fetches ahead may begin a pass before the job does. New sizes then take effect one pass later.
 

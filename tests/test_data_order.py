@@ -310,6 +310,40 @@ def test_a_resumed_program_need_not_make_the_sets_that_the_job_has_finished(clus
     assert sorted(items) == sorted([*range(SHARD)] * 10)
 
 
+def test_a_held_out_set_may_be_read_in_a_step_between_sets_that_are_made_on_demand(cluster):
+    def program(until):
+        held_out, made = shards(2, 2), functools.cache(lambda number: shards(10, 1, seed=number))
+        with instep.join({}, id, global_batch=10) as job:
+            for step in job.steps(until):
+                own = [made(it // SHARD)[it % SHARD] for it in step.samples]
+                if step.number % 3 == 1:
+                    held_out[5]
+                assert step.commit()
+                items.extend(own)
+
+    items = []
+    for until in 3, 6, 12:
+        run_here(cluster, program, {"until": until})
+    assert sorted(items) == sorted([*range(SHARD)] * 5)
+
+
+def test_a_set_goes_on_after_a_pass_at_whose_end_another_was_made(cluster):
+    def program(until):
+        data = shards(4, 1)
+        with instep.join({}, id, global_batch=4) as job:
+            for step in job.steps(until):
+                own = [data[it] for it in step.samples]
+                if step.number == SHARD // 4:
+                    shards(2, 2)[5]
+                assert step.commit()
+                items.extend(own)
+
+    items = []
+    for until in SHARD // 4, SHARD // 2:
+        run_here(cluster, program, {"until": until})
+    assert sorted(items) == sorted([*range(SHARD)] * 2)
+
+
 def test_a_set_that_is_made_on_demand_is_compared_too(cluster):
     make_sets_on_demand(cluster, 3, has_one_for_each="file")
     with pytest.raises(instep.StateMismatch, match="trained twice"):

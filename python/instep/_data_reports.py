@@ -85,16 +85,17 @@ class Report:
         return bool(use["sizes"][0] > 0 and (use["sizes"] != -use["negated_sizes"]).any())
 
     def orders_after(self) -> DataOrders:
-        """When a data set enters, the job has gone on from those that are neither read nor made beside it."""
+        """When a data set enters, the job has gone on from the older ones, unless it is reading on in their pass."""
         new, orders = _new_sets(self._fields["best"]), list(self._orders.all)
-        for index in np.flatnonzero(self.uses["is_among_newest"] <= 0) if new else ():
-            orders[index] = orders[index]._replace(is_in_use=False)
         for index in np.flatnonzero(np.maximum(self.uses["passes"], self.uses["end"]) > 0):
             order, use = orders[index], self.uses[index]
             if use["passes"] > order.passes:
                 stages = order.stages_with(Sizes(*use["sizes"].tolist()))
                 order = order._replace(passes=int(use["passes"]), stages=stages)
             orders[index] = order.read_up_to(int(use["end"])) if use["end"] > 0 else order
+        for index in np.flatnonzero(self.uses["is_among_newest"] <= 0) if new else ():
+            if orders[index].is_finished or self.uses[index]["end"] <= 0:
+                orders[index] = orders[index]._replace(is_in_use=False)
         orders += [
             DataOrder(key.identity, key.size, key.begins_at, passes, (Stage(0, key.sizes),)) for key, passes in new
         ]

@@ -6,6 +6,7 @@
 | another, and the program has made all that the job is using | It enters the job. |
 | another, whose `begins_at` is not before this step | It enters the job. |
 | another, at the start of a pass, and the job has finished a pass of each that the program lacks | It enters the job. |
+| one whose pass the job has finished, at the end of a pass or the start of one | It enters the job again. |
 | another, and a new sampler begins a pass with this step | It enters the job. |
 | another | `StateMismatch`. |
 | another than a second member, and neither has made the other's | `StateMismatch`. |
@@ -168,10 +169,14 @@ class OwnReport:
         lacking = [order for order in self._orders.all if order.is_in_use and order.identity not in identities]
         unfinished = [order for order in lacking if not result.is_finished(order)]
         for key, row in self._entering.items():
-            replaced = unfinished if (row["end_in_a_step"] - 1) % key.size < key.global_batch else lacking
+            order, end = self._orders.find(key.identity, key.sizes), int(row["end_in_a_step"])
+            begins_a_pass = (end - 1) % key.size < key.global_batch
+            if order and order.is_finished and (begins_a_pass or order.read_up_to(end).is_finished):
+                continue
+            replaced = unfinished if begins_a_pass else lacking
             if replaced and not self._has_new_sampler and key.begins_at < result.first_position:
                 _refuse(_other_data(key, replaced[0], result.first_position))
-            if self._structure.began_earlier and self._orders.find(key.identity, key.sizes) is None:
+            if self._structure.began_earlier and order is None:
                 _check_is_read_as_ever(key, row, result.first_position)
         for offer in result.offers():
             theirs = [each.key for each in offer]
