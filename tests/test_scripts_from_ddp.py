@@ -94,6 +94,7 @@ def test_a_program_that_asks_for_its_rank_and_ignores_its_samples_is_refused(clu
 
 
 def be_sound_about_the_rank():
+    import pyarrow
     from accelerate import Accelerator
 
     accelerator = Accelerator(cpu=True)
@@ -111,6 +112,9 @@ def be_sound_about_the_rank():
     for read in readers:
         train(lambda step, read=read: (read(step.samples), DATA[:4])[1])
     train(lambda step: DATA[step.samples], local_steps=2)
+    with pytest.raises(instep.UsageError, match=r"pyarrow's, give it list\(step.samples\)"):
+        train(lambda step: DATA[pyarrow.array(step.samples).to_pylist()])
+    train(lambda step: DATA[pyarrow.array(list(step.samples)).to_pylist()])
     with own_job() as (job, model):
         given_up = next(job.steps())
         given_up.abort()

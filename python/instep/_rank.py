@@ -91,7 +91,8 @@ def ignored_samples_error() -> UsageError:
         f"the program has asked for its rank ({place}), and this step has not read step.samples. RANK is 0 in every "
         "worker, so data that are chosen by it are the same on all workers, and again after each restart\n"
         "hint: index the data by step.samples or instep.torch.Sampler, or call torch.manual_seed(step.samples[0]) in "
-        "each step. If no data depend on the rank, stop reading it. For logs, use receipt.rank"
+        "each step. If no data depend on the rank, stop reading it. For logs, use receipt.rank. If the samples "
+        "go straight to native code, such as pyarrow's, give it list(step.samples)"
     )
 
 
