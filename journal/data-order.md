@@ -43,6 +43,7 @@ At first, a new set could enter only if the process had made all that the job wa
 | **Both of the last two** | Chosen. One pass ends and another begins, so no item repeats within either. Each is judged to within one batch, since programs leave a short rest out. |
 
 A finished set is also out of use once a newer one enters, or a held-out set that came back would be taken to replace it. It may come back where it stopped, since a slow loader may still be reading its end.
+Random kills of three workers showed two more refusals. A worker that had not yet made the next set kept the last one in use, so only members that offer a set now say which were made beside it. And a program that reads ahead is past the first batch, so a step's first read decides.
 
 ## How members agree
 Members must submit the same names, but one may have read a set that another has not. So the sets can't be named in tensors, as samplers are. Each member submits one tensor whose shape depends only on the state, and the step takes the maximum.
@@ -60,6 +61,8 @@ Jobs without `instep.data` send no such tensor. If only some members have a data
 ## What is left
 - An older job has no order in its state, and takes that of its first resume.
 - A joiner with other data is not seen if its first step begins a pass, and no other member has a position of that pass in it. A program with a set for each epoch looks the same.
+- If a held-out set enters in the very step that ends a pass, and the job stops there, other shards in the next run are not seen.
+- Nor are they if the job stops at the end of a pass, and each step reads position 0 before its own.
 - A program that makes its sets on demand, and reads them only between steps, is refused when it resumes in a later set.
 - Items that the program copies out before its loop are its own array.
 - Eight new sets enter in one step. If a job is restarted with other data before the rest have entered, those are not compared.

@@ -1,6 +1,5 @@
 """The order of an `instep.data` set is a part of the job, however the program reads it."""
 
-import functools
 import gc
 import multiprocessing
 import os
@@ -283,71 +282,6 @@ def test_a_resumed_program_may_leave_out_the_sets_that_the_job_has_gone_on_from(
     run_here(cluster, program, {"epochs": range(3), "last": 7})
     run_here(cluster, program, {"epochs": range(2, 4), "last": 12})
     assert sorted(items) == sorted([*range(SHARD)] * 4)
-
-
-def make_sets_on_demand(cluster, until, *, has_one_for_each, seed=0):
-    """The batch doesn't divide a set, so some steps read two."""
-
-    @functools.cache
-    def made(number):
-        return shards(10, 1, seed=seed + number)
-
-    def program():
-        items = []
-        with instep.join({}, id, global_batch=10) as job:
-            for step in job.steps(until):
-                own = [made(it // SHARD)[it % SHARD if has_one_for_each == "file" else it] for it in step.samples]
-                assert step.commit()
-                items.extend(own)
-        return items
-
-    return run_here(cluster, program)
-
-
-@pytest.mark.parametrize("kind", ["file", "epoch"])
-def test_a_resumed_program_need_not_make_the_sets_that_the_job_has_finished(cluster, kind):
-    items = [it for until in (3, 6, 12, 24) for it in make_sets_on_demand(cluster, until, has_one_for_each=kind)]
-    assert sorted(items) == sorted([*range(SHARD)] * 10)
-
-
-def test_a_held_out_set_may_be_read_in_a_step_between_sets_that_are_made_on_demand(cluster):
-    def program(until):
-        held_out, made = shards(2, 2), functools.cache(lambda number: shards(10, 1, seed=number))
-        with instep.join({}, id, global_batch=10) as job:
-            for step in job.steps(until):
-                own = [made(it // SHARD)[it % SHARD] for it in step.samples]
-                if step.number % 3 == 1:
-                    held_out[5]
-                assert step.commit()
-                items.extend(own)
-
-    items = []
-    for until in 3, 6, 12:
-        run_here(cluster, program, {"until": until})
-    assert sorted(items) == sorted([*range(SHARD)] * 5)
-
-
-def test_a_set_goes_on_after_a_pass_at_whose_end_another_was_made(cluster):
-    def program(until):
-        data = shards(4, 1)
-        with instep.join({}, id, global_batch=4) as job:
-            for step in job.steps(until):
-                own = [data[it] for it in step.samples]
-                if step.number == SHARD // 4:
-                    shards(2, 2)[5]
-                assert step.commit()
-                items.extend(own)
-
-    items = []
-    for until in SHARD // 4, SHARD // 2:
-        run_here(cluster, program, {"until": until})
-    assert sorted(items) == sorted([*range(SHARD)] * 2)
-
-
-def test_a_set_that_is_made_on_demand_is_compared_too(cluster):
-    make_sets_on_demand(cluster, 3, has_one_for_each="file")
-    with pytest.raises(instep.StateMismatch, match="trained twice"):
-        make_sets_on_demand(cluster, 4, has_one_for_each="file", seed=100)
 
 
 def test_more_shards_are_refused_after_a_whole_pass_too(cluster):

@@ -43,6 +43,8 @@ _ROW = np.dtype(
         ("made_in", np.int64),
         # One more than the highest position that a step has read since the last report, or 0.
         ("end_in_a_step", np.int64),
+        # Whether the first of those reads was in the first batch of a pass.
+        ("begins_a_pass", np.int64),
         # One more than the last pass that has been read.
         ("passes", np.int64),
         # Under 0.2.0 either of these gave other items.
@@ -195,7 +197,9 @@ class Entry:
         if not row["made_in"]:
             self.note_made()
         if _board.header["is_in_a_step"]:
-            row["end_in_a_step"] = max(row["end_in_a_step"], position % self._period + 1)
+            if not (end := row["end_in_a_step"]):
+                row["begins_a_pass"] = position % self.key.size < self.key.global_batch
+            row["end_in_a_step"] = max(end, position % self._period + 1)
             if is_numpy:
                 row["has_numpy_positions"] = 1
 

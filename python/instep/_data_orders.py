@@ -40,7 +40,10 @@ class DataOrder(NamedTuple):
 
     def read_up_to(self, end: int) -> "DataOrder":
         """After a step that has read no position from `end` on."""
-        return self._replace(is_in_use=True, is_finished=-end % self.size < self.stages[-1].sizes.global_batch)
+        is_finished = -end % self.size < self.stages[-1].sizes.global_batch
+        return self._replace(
+            is_in_use=self.is_in_use or not (is_finished and self.is_finished), is_finished=is_finished
+        )
 
 
 @dataclass(frozen=True)

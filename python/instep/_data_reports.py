@@ -21,7 +21,7 @@ _USE = np.dtype(
     [
         # One more than the highest position that the step has read.
         ("end", np.int64),
-        # No step has come between making this data set and making the member's newest.
+        # A member offers a new data set, and no step has come between making this one and making its newest.
         ("is_among_newest", np.int64),
         ("passes", np.int64),
         # A member that begins a pass gives the sizes for it, also negated, so that the least are known too.
@@ -85,7 +85,7 @@ class Report:
         return bool(use["sizes"][0] > 0 and (use["sizes"] != -use["negated_sizes"]).any())
 
     def orders_after(self) -> DataOrders:
-        """When a data set enters, the job has gone on from the older ones, unless it is reading on in their pass."""
+        """When a data set enters, the job has gone on from those that are finished, or neither read nor as new."""
         new, orders = _new_sets(self._fields["best"]), list(self._orders.all)
         for index in np.flatnonzero(np.maximum(self.uses["passes"], self.uses["end"]) > 0):
             order, use = orders[index], self.uses[index]
@@ -93,8 +93,8 @@ class Report:
                 stages = order.stages_with(Sizes(*use["sizes"].tolist()))
                 order = order._replace(passes=int(use["passes"]), stages=stages)
             orders[index] = order.read_up_to(int(use["end"])) if use["end"] > 0 else order
-        for index in np.flatnonzero(self.uses["is_among_newest"] <= 0) if new else ():
-            if orders[index].is_finished or self.uses[index]["end"] <= 0:
+        for index, use in enumerate(self.uses) if new else ():
+            if orders[index].is_finished or max(use["end"], use["is_among_newest"]) <= 0:
                 orders[index] = orders[index]._replace(is_in_use=False)
         orders += [
             DataOrder(key.identity, key.size, key.begins_at, passes, (Stage(0, key.sizes),)) for key, passes in new

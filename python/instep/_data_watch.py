@@ -6,7 +6,7 @@
 | another, and the program has made all that the job is using | It enters the job. |
 | another, whose `begins_at` is not before this step | It enters the job. |
 | another, at the start of a pass, and the job has finished a pass of each that the program lacks | It enters the job. |
-| one whose pass the job has finished, at the end of a pass or the start of one | It enters the job again. |
+| one whose pass the job has finished, at the end of a pass or the start of one | It has got the job's order. |
 | another, and a new sampler begins a pass with this step | It enters the job. |
 | another | `StateMismatch`. |
 | another than a second member, and neither has made the other's | `StateMismatch`. |
@@ -117,17 +117,17 @@ class OwnReport:
         self._handle: int | None = None
         if samples:
             self._report.set_first_position(min(samples))
-        newest = matches.indexes[rows["made_in"] == rows["made_in"].max(initial=1)]
-        self._report.uses["is_among_newest"][newest[newest >= 0]] = 1
         for each in ((rows["end_in_a_step"] > 0) | (rows["passes"] > matches.passes)).nonzero()[0].tolist():
             self._note(rows[each], int(matches.indexes[each]))
         if self._new:
+            newest = matches.indexes[rows["made_in"] == rows["made_in"].max()]
+            self._report.uses["is_among_newest"][newest[newest >= 0]] = 1
             self._report.offer(sorted(self._new)[:MOST_NEW])
 
     def _note(self, row: Any, index: int) -> None:
         key, end, passes = Key(*row["key"].tolist()), int(row["end_in_a_step"]), int(row["passes"])
         order = self._orders.all[index] if index >= 0 else None
-        if order and order.is_in_use:
+        if order and (order.is_in_use or _goes_on_where_it_stopped(order, row)):
             row["end_in_a_step"] = 0
         elif end:
             self._entering[key] = row
@@ -169,14 +169,10 @@ class OwnReport:
         lacking = [order for order in self._orders.all if order.is_in_use and order.identity not in identities]
         unfinished = [order for order in lacking if not result.is_finished(order)]
         for key, row in self._entering.items():
-            order, end = self._orders.find(key.identity, key.sizes), int(row["end_in_a_step"])
-            begins_a_pass = (end - 1) % key.size < key.global_batch
-            if order and order.is_finished and (begins_a_pass or order.read_up_to(end).is_finished):
-                continue
-            replaced = unfinished if begins_a_pass else lacking
+            replaced = unfinished if row["begins_a_pass"] else lacking
             if replaced and not self._has_new_sampler and key.begins_at < result.first_position:
                 _refuse(_other_data(key, replaced[0], result.first_position))
-            if self._structure.began_earlier and order is None:
+            if self._structure.began_earlier and self._orders.find(key.identity, key.sizes) is None:
                 _check_is_read_as_ever(key, row, result.first_position)
         for offer in result.offers():
             theirs = [each.key for each in offer]
@@ -191,6 +187,10 @@ class OwnReport:
             _refuse(
                 f"the members give their data set different batch sizes for its next pass, {_HARM}\n{_SAME_EVERYWHERE}"
             )
+
+
+def _goes_on_where_it_stopped(order: DataOrder, row: Any) -> bool:
+    return order.is_finished and bool(row["begins_a_pass"] or order.read_up_to(int(row["end_in_a_step"])).is_finished)
 
 
 def _refuse(message: str) -> NoReturn:

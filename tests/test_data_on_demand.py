@@ -1,0 +1,83 @@
+"""A program may make an `instep.data` set when it gets there, so a restarted one has not made the earlier sets."""
+
+import functools
+
+import pytest
+
+import instep
+from harness import log
+from in_process import run_here
+from instep.data import Shards
+
+SIZE = 24
+
+
+def shards(batch, seed):
+    return Shards([SIZE], lambda _, start: range(start, SIZE), global_batch=batch, micro_batch=2, window=5, seed=seed)
+
+
+def train(until, batch=10, kind="file", ahead=0, evaluated=(), first_seed=0):
+    """The batch doesn't divide a set, so some steps read two."""
+    held_out, made = shards(2, 99), functools.cache(lambda number: shards(batch, first_seed + number))
+
+    def item(position):
+        return made(position // SIZE)[position % SIZE if kind == "file" else position]
+
+    with instep.join({}, id, global_batch=batch) as job:
+        for step in job.steps(until):
+            items = list(map(item, step.samples))
+            for samples in job.upcoming(ahead):
+                list(map(item, samples))
+            if step.number in evaluated:
+                held_out[5]
+            if step.commit():
+                log("items", items=items)
+
+
+def check_passes(cluster, count):
+    assert sorted(item for each in cluster.events("items") for item in each.items) == sorted([*range(SIZE)] * count)
+
+
+@pytest.mark.parametrize("kind", ["file", "epoch"])
+@pytest.mark.parametrize("ahead", [0, 1])
+def test_a_resumed_program_need_not_make_the_sets_that_the_job_has_finished(cluster, kind, ahead):
+    for until in 3, 6, 12, 24:
+        run_here(cluster, train, {"until": until, "kind": kind, "ahead": ahead})
+    check_passes(cluster, 10)
+
+
+def test_a_program_that_reads_ahead_may_resume_where_a_set_begins(cluster):
+    run_here(cluster, train, {"until": 6, "batch": 4})
+    run_here(cluster, train, {"until": 12, "batch": 4, "ahead": 2})
+    check_passes(cluster, 2)
+
+
+def test_a_held_out_set_may_be_read_in_a_step(cluster):
+    """In step 2, only the second worker has made the second set."""
+    args = {"batch": 16, "evaluated": [1, 3]}
+    cluster.finish(cluster.host(train, 2, args | {"until": 2}, dir=cluster.dir / "job", min_workers=2, patience=600))
+    run_here(cluster, train, args | {"until": 6})
+    check_passes(cluster, 4)
+
+
+def test_a_set_goes_on_after_a_pass_at_whose_end_another_was_made(cluster):
+    def program(until):
+        data = shards(4, 0)
+        with instep.join({}, id, global_batch=4) as job:
+            for step in job.steps(until):
+                items = [data[it] for it in step.samples]
+                if step.number == SIZE // 4:
+                    shards(2, 99)[5]
+                assert step.commit()
+                log("items", items=items)
+
+    for until in SIZE // 4, SIZE // 2:
+        run_here(cluster, program, {"until": until})
+    check_passes(cluster, 2)
+
+
+@pytest.mark.parametrize("until", [1, 3, 6])
+def test_another_set_is_refused_in_the_middle_of_a_pass(cluster, until):
+    run_here(cluster, train, {"until": until, "batch": 10})
+    with pytest.raises(instep.StateMismatch, match="trained twice"):
+        run_here(cluster, train, {"until": until + 1, "first_seed": 100})
