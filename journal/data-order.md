@@ -54,12 +54,13 @@ Jobs without `instep.data` send no such tensor. If only some members have a data
 
 ## Cost
 - The tensor has 1,544 bytes, and 56 for each data set. A step visits only the sets that it has read. On a busy machine, a step that does nothing else took 0.84 to 0.89 ms of processor time in place of 0.52 to 0.59, and reading an item at best 11 µs in place of 7.
-- With 200 data sets, such a step took 3.9 ms while it visited each, and 1.1 ms since. With one it takes 0.83 to 0.89 ms, where 594fb2cb took 0.47 to 0.51.
+- With 200 data sets, such a step took 3.9 ms while it visited each, and 0.8 ms since. With one it takes 0.64 to 0.67 ms, where 594fb2cb took 0.45 to 0.47.
 - A held-out set that is read inside a step counts as the job's, and can't be replaced without `begins_at`.
 - A loader that fetches ahead may begin a pass before the job does. New sizes then take effect one pass later.
 
 ## What is left
 - An older job has no order in its state, and takes that of its first resume.
+- Of two sets that differ only in their batch sizes, one that is first read in a later step takes the other's order. That changes its items if an earlier release began it.
 - A joiner with other data is not seen if its first step begins a pass, and no other member has a position of that pass in it. A program with a set for each epoch looks the same.
 - If a held-out set enters in the very step that ends a pass, and the job stops there, other shards in the next run are not seen.
 - Nor are they if the job stops at the end of a pass, and each step reads position 0 before its own.

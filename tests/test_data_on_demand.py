@@ -12,8 +12,14 @@ from instep.data import Shards
 SIZE = 24
 
 
+@pytest.fixture(autouse=True)
+def forget_earlier_sets():
+    """An earlier test's error may keep its data sets alive, and they would count as made."""
+    instep._data_board._entries.clear()
+
+
 def shards(batch, seed):
-    return Shards([SIZE], lambda _, start: range(start, SIZE), global_batch=batch, micro_batch=2, window=5, seed=seed)
+    return Shards([SIZE], lambda _, start: range(start, SIZE), global_batch=batch, micro_batch=2, window=3, seed=seed)
 
 
 def train(until, batch=10, kind="file", ahead=0, evaluated=(), first_seed=0):
@@ -81,3 +87,21 @@ def test_another_set_is_refused_in_the_middle_of_a_pass(cluster, until):
     run_here(cluster, train, {"until": until, "batch": 10})
     with pytest.raises(instep.StateMismatch, match="trained twice"):
         run_here(cluster, train, {"until": until + 1, "first_seed": 100})
+
+
+@pytest.mark.xfail(strict=True, raises=instep.StateMismatch, reason="The job never sees the sets that are read ahead.")
+def test_sets_may_be_read_ahead_between_steps(cluster):
+    def program(until):
+        made = functools.cache(lambda number: shards(4, number))
+        item = functools.cache(lambda position: made(position // SIZE)[position % SIZE])
+        with instep.join({}, id, global_batch=4) as job:
+            for step in job.steps(until):
+                items = list(map(item, step.samples))
+                assert step.commit()
+                log("items", items=items)
+                for samples in job.upcoming(2):
+                    list(map(item, samples))
+
+    for until in 8, 12:
+        run_here(cluster, program, {"until": until})
+    check_passes(cluster, 2)

@@ -87,7 +87,7 @@ class Report:
     def orders_after(self) -> DataOrders:
         """When a data set enters, the job has gone on from those that are finished, or neither read nor as new."""
         new, orders = _new_sets(self._fields["best"]), list(self._orders.all)
-        for index in np.flatnonzero(np.maximum(self.uses["passes"], self.uses["end"]) > 0):
+        for index in np.flatnonzero(np.maximum(self.uses["passes"], self.uses["end"]) > 0).tolist():
             order, use = orders[index], self.uses[index]
             if use["passes"] > order.passes:
                 stages = order.stages_with(Sizes(*use["sizes"].tolist()))
