@@ -16,6 +16,8 @@ The options that were not chosen were rejected by reasoning.
 | Keep the job's first sizes for good | Right, but after a batch has grown k times, up to k workers read each lane, for ever. |
 | **Keep them to the end of the pass** | Chosen. The state has the number of passes begun, and the sizes of each stage. It changes only when a pass begins. |
 
+Two sets with equal lengths and their own `read` are told apart only by their sizes. When both were doubled, one took the other's order, and 40 of its 240 items were trained twice. That is now refused. The order in which they are made would tell them apart too, but not across processes.
+
 A sampler is compared by a fingerprint that has the sizes. That now has the job's first ones, so the sampler keeps its place.
 
 ## Which data sets are the job's
@@ -30,6 +32,19 @@ A pool may be forked before the state is loaded, and a loader's process may make
 
 A sampler that takes over begins a whole pass, so other data may enter with it.
 
+## A set for each file or epoch
+At first, a new set could enter only if the process had made all that the job was using. An independent review ran a loop that makes each file's set when it gets there. A step that read the end of one file and the start of the next left both in use, so every worker that had started since was refused at the following file.
+
+| option | verdict |
+| --- | --- |
+| Trust a set that is made after the process's first step. | A changed source of a mixture may be made that late too. |
+| Trust a set that is read from its start. | So is a rare source of a mixture, for many steps. |
+| Forget a set whose pass is finished. | A job that has had one whole pass would go on in the middle of a pass over more shards. |
+| **Both of the last two** | Chosen. One pass ends and another begins, so no item repeats within either. Each is judged to within one batch, since programs leave a short rest out. |
+
+A finished set is also out of use once a newer one enters, or a held-out set that came back would be taken to replace it. It may come back where it stopped, since a slow loader may still be reading its end.
+Random kills of three workers showed two more refusals. A worker that had not yet made the next set kept the last one in use, so only members that offer a set now say which were made beside it. And a program that reads ahead is past the first batch, so a step's first read decides.
+
 ## How members agree
 Members must submit the same names, but one may have read a set that another has not. So the sets can't be named in tensors, as samplers are. Each member submits one tensor whose shape depends only on the state, and the step takes the maximum.
 A list of new sets has its rank in the upper half of every number, so the maximum is one member's whole list. A second copy with the negated rank shows any rival.
@@ -38,12 +53,18 @@ A member waits for the result only if it would change an order. So a conflict is
 Jobs without `instep.data` send no such tensor. If only some members have a data set, the first attempt is a mismatch, which all members see, and from then on all send it.
 
 ## Cost
-- The tensor has 1,544 bytes, and 56 for each data set. On a busy machine, a step that does nothing else took 0.84 to 0.89 ms of processor time in place of 0.52 to 0.59, and reading an item at best 11 µs in place of 7.
+- The tensor has 1,544 bytes, and 56 for each data set. A step visits only the sets that it has read. On a busy machine, a step that does nothing else took 0.84 to 0.89 ms of processor time in place of 0.52 to 0.59, and reading an item at best 11 µs in place of 7.
+- With 200 data sets, such a step took 3.9 ms while it visited each, and 0.8 ms since. With one it takes 0.64 to 0.67 ms, where 594fb2cb took 0.45 to 0.47.
 - A held-out set that is read inside a step counts as the job's, and can't be replaced without `begins_at`.
 - A loader that fetches ahead may begin a pass before the job does. New sizes then take effect one pass later.
 
 ## What is left
 - An older job has no order in its state, and takes that of its first resume.
+- Of two sets that differ only in their batch sizes, one that is first read in a later step takes the other's order. That changes its items if an earlier release began it.
+- A joiner with other data is not seen if its first step begins a pass, and no other member has a position of that pass in it. A program with a set for each epoch looks the same.
+- If a held-out set enters in the very step that ends a pass, and the job stops there, other shards in the next run are not seen.
+- Nor are they if the job stops at the end of a pass, and each step reads position 0 before its own.
+- A program that makes its sets on demand, and reads them only between steps, is refused when it resumes in a later set.
 - Items that the program copies out before its loop are its own array.
 - Eight new sets enter in one step. If a job is restarted with other data before the rest have entered, those are not compared.
 - A program that makes the old data set and reads the new one at bare positions looks like one that [subtracts an offset](bugs/2402-second-set-of-shards-begins-in-mid-pass.md).

@@ -284,6 +284,29 @@ def test_a_resumed_program_may_leave_out_the_sets_that_the_job_has_gone_on_from(
     assert sorted(items) == sorted([*range(SHARD)] * 4)
 
 
+def test_more_shards_are_refused_after_a_whole_pass_too(cluster):
+    train(cluster, "numpy", 4, SIZE // 4)
+    with pytest.raises(instep.StateMismatch, match=f"begins_at={SIZE} "):
+        train(cluster, "numpy", 4, SIZE // 4 + 1, count=5)
+
+
+def test_sets_that_differ_only_in_their_batch_sizes_must_keep_those(cluster):
+    def program(until, batch, sizes):
+        sets = [shards(size) for size in sizes]
+        with instep.join({}, id, global_batch=batch) as job:
+            for step in job.steps(until):
+                own = [(it % 2, sets[it % 2][it // 2]) for it in step.samples]
+                assert step.commit()
+                items.extend(own)
+
+    items = []
+    run_here(cluster, program, {"until": 6, "batch": 8, "sizes": (4, 8)})
+    with pytest.raises(instep.StateMismatch, match="global_batch=4, micro_batch=2 and global_batch=8, micro_batch=2"):
+        run_here(cluster, program, {"until": 15, "batch": 16, "sizes": (8, 16)})
+    run_here(cluster, program, {"until": 15, "batch": 16, "sizes": (4, 8)})
+    assert sorted(items) == [(each, item) for each in range(2) for item in range(SIZE)]
+
+
 def with_a_set_on_one_worker():
     held_out = shards(2) if local_rank() else None
     with instep.join({}, lambda update: log("names", names=list(update)), batch=1) as job:
@@ -296,6 +319,22 @@ def with_a_set_on_one_worker():
 def test_a_worker_may_have_a_set_that_the_others_lack(cluster):
     cluster.finish(cluster.host(with_a_set_on_one_worker, 2, min_workers=2, patience=600, restarts=0))
     assert [each.names for each in cluster.events("names")] == [["loss"]] * 6
+
+
+def test_a_worker_without_samples_reads_nothing_before_the_beginning():
+    import torch
+
+    import instep.torch
+
+    data, model = shards(4, begins_at=8), torch.nn.Linear(1, 1)
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), global_batch=4, start_step=2) as job:
+        sampler = data.sampler(job)
+        loader = torch.utils.data.DataLoader(data, batch_sampler=sampler, collate_fn=list)
+        step = next(steps := job.steps())
+        step.samples.clear()
+        sampler._begin_step(step)
+        assert sampler._fetch(step, loader, None)[1] is None
+        steps.close()
 
 
 def test_a_position_before_the_beginning_is_an_error():
