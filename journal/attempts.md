@@ -1,5 +1,7 @@
 # What names an attempt, and what opens one
 
+Status: current.
+
 ## The problem
 Promises 1 and 5 fail if anything from one try at a step is taken for part of another. The starting design named an
 attempt by (term, epoch, step, attempt number) and had the leader send a message to open each. Working through a ledger

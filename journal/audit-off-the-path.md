@@ -1,5 +1,7 @@
 # Taking the audit off the step's path
 
+Status: current.
+
 This design was given up, since it [blamed a drift on the loop](bugs/drift-taken-for-a-change.md). Every member now hashes all of each result.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The baseline
 
+Status: record.
+
 The tag `baseline` is commit a748fba7560f577bec65c334048bb0703ecd8425: the first that ran a cluster of real processes,
 before any tuning. It was measured with its own drill and stand-in, in turn with ab1559d, on a 32-core AMD EPYC VM that
 ran nothing else. The workload is lumenfold, cut to 60 s. All six runs passed the checker, and removed no healthy worker.

@@ -1,5 +1,7 @@
 # The window, and budgets of memory and disk
 
+Status: current.
+
 The first part was written from the code and its commit (81e1fafe), since the notes of the first trials were lost. No other design was measured.
 
 **The problem.** The window of uncommitted steps was 512 MiB. Above 256 MiB a step it held one, so the store's latency was added to each step. Nothing bounded a host's memory or disk, or said what a job would need.

@@ -1,5 +1,7 @@
 # Joining without stalling anyone
 
+Status: current.
+
 ## The problem
 A learner that has replayed the newest step is a step behind again at the moment it is admitted, since admission rides on
 the next commit. If it then fetches that step, everyone waits: tens of milliseconds with stand-ins, seconds at full size.

@@ -1,5 +1,7 @@
 # A program that is started again with other settings
 
+Status: current.
+
 **The problem.** A load replaced the program's learning rate and schedule by the job's, in silence. A restart that asked for 0.001 rose to 0.0099 ([the bug](bugs/changed-settings-are-ignored.md)).
 
 ## What is compared

@@ -1,5 +1,7 @@
 # The checker and the stand-in
 
+Status: current.
+
 The problem: judge all five promises for every step of 512 workers, from what they recorded alone, while those 512
 share 32 cores with the runtime. Whatever the stand-in spends on checking is taken from the goodput that it measures.
 All figures here are from a 32-core machine that other work kept busy, so they compare with each other and no more.

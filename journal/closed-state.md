@@ -1,5 +1,7 @@
 # Closing the state
 
+Status: current.
+
 **Decision.** `apply` may change only the state, what `join` is given in `local=[...]`, and an entry under the key `update.step`. Any other change to what it can reach
 is a `UsageError` in that step, which names the object and both remedies. This page is about the core package, whose check the PyTorch adapter uses too.
 

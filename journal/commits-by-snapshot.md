@@ -1,5 +1,7 @@
 # Committing steps by snapshot when the log can't keep up
 
+Status: current.
+
 The first part was written from the code and its commits (81e1fafe, 54b52c56, c7c264bf), since the notes of the first trials were lost. Those commits' gains were not measured one by one.
 
 **The problem.** Every step's results were logged. With a slow disk, steps of 450 ms took 1,548. At 5.26 GB and three steps a second the log needs 16 GB/s, while a snapshot of 15.8 GB every five seconds needs a fifth of that.

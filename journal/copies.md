@@ -1,5 +1,7 @@
 # Nothing is released until its replacement is as safe
 
+Status: current.
+
 ## The problem
 An independent review lost a whole job in four ways, each with one ordinary fault and then a failure that docs/promises.md says is survived.
 

@@ -1,5 +1,7 @@
 # Deadlines and verdicts
 
+Status: current.
+
 Seven bugs had one of two causes. Either slow work was begun again with the same deadline, or a passing failure was remembered for good. Two rules replace them.
 
 1. Work that is only slow gets through in the end: its late answer counts, or the next try has more time.

@@ -1,5 +1,7 @@
 # Delegates
 
+Status: current.
+
 ## The problem
 [At 1,000 hosts](thousand-hosts.md) the leader handled 13 messages for each host in each step, on one thread, and used a whole core.
 

@@ -1,5 +1,7 @@
 # Lines that stand still
 
+Status: current.
+
 ## The problem
 On 32 four-core VMs a calm step had a median of 337 ms, but the exchange had a median of 21 ms and a mean of 24 to 49:
 about one step in twenty took 200 to 900 ms longer. That was the largest loss on real machines.

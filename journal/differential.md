@@ -1,5 +1,7 @@
 # The differential test
 
+Status: current.
+
 ## The problem
 Most wrong models of 2a8d7e20 came from two features that had each been tested alone. [The differential test](../verification/differential/README.md) looks for more by machine.
 

@@ -1,5 +1,7 @@
 # DiLoCo
 
+Status: current.
+
 ## The problem
 Three steps a second at the real size need 250 Gbit/s on each host, and cheap machines have 10 to 50. No all-reduce can mend that, so fewer bytes must be sent.
 

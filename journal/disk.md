@@ -1,5 +1,7 @@
 # A host's disk: what a synced write costs
 
+Status: current.
+
 ## The problem
 Without a store, no step commits until hosts have synced its shards and then its commit record, so each step waits for the slowest of 32 to 512
 small synced writes. In a drill they all share one ext4. The budget is about 2 ms.

@@ -1,5 +1,7 @@
 # Making a drill's faults real
 
+Status: current.
+
 **The problem.** A fault that is gentler than the real thing flatters the runtime, and a drill that uses cores takes
 them from the job that it measures. The same faults must also work on many machines that have nothing installed.
 

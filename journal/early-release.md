@@ -1,5 +1,7 @@
 # Releasing a step before the ledger has it
 
+Status: current.
+
 ## The problem
 Every step waited for the ledger to take its `Agree` entry. On a quiet machine with 32 cores, an append to three etcd members takes 6 ms under the main job's load, and 113 ms at the 99th percentile.
 

@@ -1,5 +1,7 @@
 # What "finished" means
 
+Status: current.
+
 ## The problem
 A program publishes its model when `job.outcome` is `"finished"`, so that word must mean that the state is the job's result. An
 independent review found two ways in which it didn't.

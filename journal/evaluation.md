@@ -1,5 +1,7 @@
 # Sharing an evaluation out
 
+Status: current.
+
 ## The problem
 An evaluation that was divided by rank got the slower worker removed as late. In `job.aside()` the job went on, so the workers evaluated different steps, and a resize lost or repeated a share.
 

@@ -1,5 +1,7 @@
 # Asking before removing
 
+Status: current.
+
 ## The problem
 Two faults of the failure detector pulled in opposite directions.
 - Nearly every cut of 0.8 s between a host and the leader removed that healthy host. grey.toml had 352 healthy workers removed, and goodput 0.80.

@@ -1,5 +1,7 @@
 # A worker that never finishes its first step
 
+Status: current.
+
 ## The problem
 An independent review restarted a job in which one worker of seven was alive but hung in its first step, as it would
 with a stuck data loader. It was never removed. The six others reached their timeout and were restarted, which left it

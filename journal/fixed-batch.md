@@ -1,5 +1,7 @@
 # A loss under a fixed global batch
 
+Status: current.
+
 ## The problem
 With `batch=`, survivors carry their gradients past a loss, and the lost samples are owed to the next step. With `global_batch=`, the step must still have all its samples.
 So the survivors' shares grow, nothing is carried, and they compute the whole step again. The idea was to keep their gradients, offer each the step once more with only its part of the lost samples,

@@ -1,5 +1,7 @@
 # Forks, and starting from a checkpoint
 
+Status: current.
+
 **The problem.** A run must be able to go back to a kept step, often without the samples that caused a spike. And a team that has a checkpoint must be able to go on from it, with its step number and its place in the data.
 
 ## A fork is a new job

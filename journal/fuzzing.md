@@ -1,5 +1,7 @@
 # Fuzzing, hostile tests and the soak
 
+Status: current.
+
 ## Getting past the checksums
 Every frame and every piece has a checksum, and every message is postcard under safe Rust. So noise was never going to
 find much, and it didn't: no decoder failed, under fixed seeds or under libFuzzer. What can break is the code that

@@ -1,5 +1,7 @@
 # Workers that keep giving a step up, and what `timeout` counts
 
+Status: current.
+
 ## The problem
 An independent review broke one host of four so that its worker called `abort` in every try. The step ran again some ten times a second,
 for ever. A lone worker that met a bad sample with `continue` did the same. No single wait was long, so no `timeout` ended either.

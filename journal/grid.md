@@ -1,5 +1,7 @@
 # A grid of stable slots
 
+Status: current.
+
 ## The problem
 Above 48 hosts, 759261fb summed in two levels, with groups of about the square root of the fleet, cut from the ranks. Ranks shift at every loss or join. So with 1,000 hosts
 [one join took up to 11,606 handshakes](thousand-hosts.md), each host had about 62 peers, and a last round took 219 ms. Nothing knew of zones: with three of them, two thirds of all bytes crossed between zones.

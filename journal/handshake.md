@@ -1,5 +1,7 @@
 # Proving the token, and TLS without certificates
 
+Status: current.
+
 **The problem.** Every connection must prove the job's token before anything else is parsed, the token must never
 travel, and TLS must need no set-up. Hosts come and go every few seconds, so nothing can be issued to them one by one.
 

@@ -1,5 +1,7 @@
 # Herds: many hosts that need the state at once
 
+Status: current.
+
 ## The problem
 Every learner's host read the snapshot and the log for itself, from the replica hosts or the store. On a cluster, 256 hosts that started together used 20,000 descriptors at the store, and crashed it.
 The job began with the first host and the others chased it, which took 54 s and 25 epochs. In waves.toml a group needed 19 s to come back, and goodput was 0.66.

@@ -1,5 +1,7 @@
 # Histories that no design can tell apart
 
+Status: current.
+
 [docs/promises.md](../docs/promises.md#the-limits) sums up the limits of the promises. This file has each harmless history, A, with its twin, B, after which everything that a leader can reach is the same, bit for bit.
 
 ## Where the job goes on

@@ -1,5 +1,7 @@
 # Joiners from the members' memory
 
+Status: current.
+
 ## The problem
 A learner fetched the saved snapshot and then the whole log. Shards were both passed on to it and fetched by it, so a joiner whose link had 1.4 times the rate of the results was never admitted.
 And when steps are committed by snapshot there is no log to catch up from.

@@ -1,5 +1,7 @@
 # Lanes: the all-reduce of large steps
 
+Status: current.
+
 ## The problem
 A step of the 1.3B model has 5.26 GB. A host topped out near 0.7 GB/s however many cores it had, since two threads ran all its sockets, and large steps took 1.3 to 2.1 times as long as under Gloo.
 A profile of 759261fb had 21% in TCP with 4 KiB a read, 17% in page faults, 14% in the log and 11% in copies. Tuning those gained 4 to 26%, while a prototype with one thread for each stream of chunks was 2.2 to 4.8 times as fast.

@@ -1,5 +1,7 @@
 # Steps of a gigabyte
 
+Status: current.
+
 ## The problem
 `heavy.toml` has 1 GiB of gradients and 3 GiB of state on two or three hosts. It first ran at goodput 0.43, with a
 4.1 s stall for a join, and one healthy worker was removed. With so few hosts each keeps everything, and in a drill they

@@ -1,5 +1,7 @@
 # When a host with one of the last copies may exit
 
+Status: current.
+
 ## The problem
 
 Without a store, a job is only on its hosts' disks, and a disk often goes with its machine. Two losses were shown on real processes on `759261fb`.

@@ -1,5 +1,7 @@
 # The ledger: one round trip, and a member that goes silent
 
+Status: current.
+
 ## The problem
 Every commit waits for one append. A deposed leader must be refused, also where the slot has been compacted away. And a
 control machine that vanishes takes an etcd member with it, perhaps etcd's leader, without closing any socket.

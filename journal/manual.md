@@ -1,5 +1,7 @@
 # The manual
 
+Status: current.
+
 At 759261fb the manual had 267 KB and about 200 commit hashes, and known issues filled 73% of the README. Each fix had added its sentence, so a page told a rule's history and not the rule.
 
 | what it held | where that is now |

@@ -1,5 +1,7 @@
 # Whom a mismatch hurts
 
+Status: current.
+
 ## The problem
 A mismatch used to be raised on every member. The README's loop catches nothing, so one worker with an old script that
 also submitted `"loss"` ended every healthy worker. All were restarted, the stale one did it again, and soon every host

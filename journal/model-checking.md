@@ -1,5 +1,7 @@
 # Model checking, and an independent review
 
+Status: current.
+
 ## The problem
 The simulator samples schedules. The rules for commits, fencing and the cursor fail in windows one message wide, which
 a sample can miss. `crates/model` tries every order in a small cluster, with stateright, on the real `Coordinator`,

@@ -1,5 +1,7 @@
 # What the leader is told, and how it proves a mismatch
 
+Status: current.
+
 ## The problem
 512 workers x 400 tensors x 3 steps is 614,000 readiness reports a second, and a mismatch must still name its ranks
 within a second.

@@ -1,5 +1,7 @@
 # Watching the job without slowing it
 
+Status: current.
+
 **The problem.** The leader is one thread, and every step waits for it several times. An operator wants a screen, a page,
 metrics and timelines out of it, and none may cost goodput.
 

@@ -1,5 +1,7 @@
 # One authority for what is committed
 
+Status: current.
+
 This replaces the first design of recovery, which is described in `journal/cold-start.md` at commit 90eb60a.
 
 ## What was wrong

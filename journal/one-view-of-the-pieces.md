@@ -1,5 +1,7 @@
 # One map of the pieces, and one list of the wanted ones
 
+Status: current.
+
 ## The problem
 "Is a piece missing?" was written out a dozen times in the coordinator, each time with its own idea of which copies count. The differences were intended, and could be seen only by comparing closures in nine files.
 What must not be deleted was collected separately for the store and for the disks, so a new reason to keep a snapshot had to be added in several places.

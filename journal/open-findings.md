@@ -1,5 +1,7 @@
 # Open findings
 
+Status: record.
+
 The bugs that are open are ranked in [the README](../README.md#known-issues), and [bugs/](bugs/README.md) has a file for each bug, fixed or not.
 This page has the smaller findings that are still open, worst first, by what they can cost a user. None is known to lose a committed step by itself, or to give a wrong answer.
 The entries were last compared with the code just after `9b1c4605`, mostly by reading. A † marks one that rests on an earlier run, which was not repeated.

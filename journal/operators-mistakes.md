@@ -1,5 +1,7 @@
 # What a second review of recovery broke
 
+Status: record.
+
 An independent review listed the assumptions of the new recovery, and broke each on real processes. The protocol's rules held.
 What failed were assumptions about the world around them, which the simulator shares. `tests/test_operator_mistakes.py` has each case.
 

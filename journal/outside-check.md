@@ -1,5 +1,7 @@
 # Checking from outside
 
+Status: record.
+
 **The problem.** The drill's checker was written beside the runtime. A second one had to know every bit of a result of
 512 workers without adding 2 GiB a step, and to know who was in a step for which nobody lived to get a receipt.
 

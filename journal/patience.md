@@ -1,5 +1,7 @@
 # Whom to wait for
 
+Status: current.
+
 ## The problem
 Removing a healthy host costs one repeated exchange and its workers for half a second. Waiting for a dead one costs the
 whole fleet. [trade-offs.md](trade-offs.md) has what different amounts of patience cost on the main job; this is about

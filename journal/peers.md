@@ -1,5 +1,7 @@
 # Measuring the peers fairly
 
+Status: current.
+
 The issue asks for three times the steps/s of the best elastic peer. That means something only if the peers are at
 their best, so most of the work was finding out how we were handicapping them. `benchmarks/peers/README.md` describes
 the harness; `runtimes.py` there has the settings that were kept.

@@ -1,5 +1,7 @@
 # Planted bugs
 
+Status: record.
+
 The problem: the simulator and the drills pass, and that means nothing until they are seen to fail. `make planted` puts
 one bug at a time into a copy of the sources, builds it, and runs seeds 0 to 999 of the simulator, its scripted scenarios, and
 one drill of 8 to 14 s. It prints what caught each bug, and fails unless every bug is caught and the code as it is passes. Its drills

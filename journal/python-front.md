@@ -1,5 +1,7 @@
 # The Python front
 
+Status: current.
+
 A step has about 400 submissions, 400 lookups in `apply`, and one walk over a state of about 1,200 arrays. At three
 steps a second with some 16 ms to spare, a few microseconds on each of those is a visible share of goodput.
 

@@ -1,5 +1,7 @@
 # The quorum rule for a job without a store
 
+Status: current.
+
 ## The problem
 Without a store, the ledger says what is committed, and it may be restored from a backup or come back empty. A rolled-back
 ledger whose later members are away looks exactly like a sound one whose members have died. The first design told them apart

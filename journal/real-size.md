@@ -1,5 +1,7 @@
 # The real size on two hosts
 
+Status: current.
+
 ## The question
 Does a job of 5.26 GB a step and 15.8 GB of state stay right, and within its budgets, on several hosts with a store? `benchmarks/full_size --hosts 2 --workers 1 --compute-s 4` takes 30 steps, loses a host with its disk,
 adds a new one, kills everything, and compares every element with a value that is worked out from the sample numbers alone.

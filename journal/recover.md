@@ -1,5 +1,7 @@
 # `instep recover`, and the seeds that lost a step
 
+Status: current.
+
 ## The seeds
 Twelve failing seeds of the simulator involved no change of the store. Only one was the oracle's error. Each fix below was
 tried on its seed on top of `41f3ca2`, where the seed failed just before it and passed just after, unless the row says

@@ -1,5 +1,7 @@
 # Restarting failed workers
 
+Status: current.
+
 ## The problem
 A worker that failed was restarted at once, three times in the life of its host. An independent review showed both
 halves to be wrong. A worker that fails in its first step used up its restarts as fast as it could start, and each of

@@ -1,5 +1,7 @@
 # Only progress holds data
 
+Status: current.
+
 ## The problem
 An independent review broke the old rules in four ways, each with real processes.
 

@@ -1,5 +1,7 @@
 # An independent review of the saved data
 
+Status: record.
+
 The five rules for snapshots and the log were written by several people at once. A reviewer who wrote none of them read
 `coordinator/durability/`, the host's saving, copying and fetching, the transfer rules, the store and the export. Each assumption that
 was found was then broken with the most ordinary fault that could break it. The sweeps had found none of what follows.

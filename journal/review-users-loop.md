@@ -1,5 +1,7 @@
 # An independent review of the user's loop and the end of a job
 
+Status: record.
+
 A reader who wrote none of it read the Python package, the worker, the host's care of its workers, the leader's winding down and
 `instep recover`. Loops were then written as people write them, and compared with plain PyTorch on real processes. None of the
 findings needed a fault, except that one needs a worker to join.

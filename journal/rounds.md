@@ -1,5 +1,7 @@
 # How rounds are cut
 
+Status: current.
+
 This is about negotiated rounds. The last round that was announced beforehand has since given way to
 [a standing plan](standing-plan.md).
 

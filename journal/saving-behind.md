@@ -1,5 +1,7 @@
 # Saving behind the next step
 
+Status: current.
+
 ## The problem
 Every step waited for its own saving. The main job had goodput 0.91 with a store that answers at once, 0.78 with one that takes
 50 ms, and 0.62 with 150 ms. Spot fleets need a store, and S3 takes 30 to 76 ms for a small put, with a long tail.

@@ -1,5 +1,7 @@
 # Running under a scheduler
 
+Status: current.
+
 **The problem.** instep assumed that one supervisor sends SIGTERM to one process. Schedulers signal every process, warn with other signals, run the same script again, and read exit codes. Clouds send no signal at all until it is too late.
 Only the chosen options were built. The others were rejected by reasoning, unless a run is named.
 

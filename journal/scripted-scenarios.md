@@ -1,5 +1,7 @@
 # Scripted scenarios
 
+Status: current.
+
 ## The problem
 A regression test for the simulator used to be a pinned seed. A seed fixes a sequence of random draws, so any change to the
 number of messages gives it another story. An independent review switched off the fixes of nine pinned seeds, and all nine

@@ -1,5 +1,7 @@
 # Sharded and streamed data
 
+Status: current.
+
 ## The problem
 A stream began again after every restart, so its first items were trained many times. `Sampler` has no such fault, but it reads at random, which a Parquet file or a remote shard can't do cheaply.
 

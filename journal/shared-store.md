@@ -1,5 +1,7 @@
 # Two leaders, or two jobs, in a store that has lost records
 
+Status: current.
+
 A fence works because the next record's number is taken. A store that loses its newest records frees numbers again, so two leaders
 can both put records without ever meeting. The full sweep found five ways in which that did harm ([the seeds](sweeps.md#the-full-sweep)).
 Each needs a store that has lost records and a second run, and each has a script in `crates/sim/tests/scripts` that fails without its fix.

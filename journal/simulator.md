@@ -1,5 +1,7 @@
 # The simulator, and what it found
 
+Status: current.
+
 ## The problem
 Recovery has more orders of events than tests with real processes can visit, and the machines in `crates/protocol`
 had never run. `crates/sim` runs the real coordinator, host and exchange on a virtual clock, with modelled shells,

@@ -1,5 +1,7 @@
 # Copying a snapshot's slices
 
+Status: current.
+
 ## The problem
 A worker copied its slices on one thread, at about 1 GB/s, and its next `apply` waited for the last. Of two hosts each copies the whole state, which is 16 s at the real size.
 

@@ -1,5 +1,7 @@
 # Proving a snapshot, and saving one while hosts are lost
 
+Status: current.
+
 ## What was wrong
 An independent review found five faults, each with real processes.
 

@@ -1,5 +1,7 @@
 # A standing plan of rounds
 
+Status: current.
+
 ## The problem
 In 90eb60a every round but the last was negotiated: hosts reported ready tensors every 4 to 20 ms, and the leader announced
 a round once the slowest report had come. A round therefore started 10 to 30 ms after its tensors were ready, and the leader's

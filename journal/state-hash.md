@@ -1,5 +1,7 @@
 # Checking a replay against a hash of the whole state
 
+Status: current.
+
 ## What was wrong
 A commit carried the members' hash of one rotating window, a 256th of the state, and a replay was checked against that. A
 newcomer's whole state was compared only with the other members'. After a blackout everybody is a newcomer, and all who

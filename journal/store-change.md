@@ -1,5 +1,7 @@
 # Changing the store
 
+Status: current.
+
 ## The problem
 `instep store` used to move a running job in four stages. Steps paused, the hosts were pointed at the new store while the old one was
 still the authority, the members saved a snapshot there, and a closing record in the old store named that snapshot. So for a while the

@@ -1,5 +1,7 @@
 # The store: its layout, conditional puts, and listings
 
+Status: current.
+
 ## The problem
 With `--store`, each step waits for the slowest of its puts, and an outage must delay commits and never fake one. The
 store is also the authority for what is committed, so it must fence a deposed leader, and show a new one the newest record.

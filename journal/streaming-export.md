@@ -1,5 +1,7 @@
 # Exporting in bounded memory
 
+Status: current.
+
 **The problem.** `instep export` read the whole snapshot into memory and then wrote it. The real job's state would need 16 GB on an operator's machine, even for `--weights`, which keeps a third of it.
 
 **The design.** The export reads the state's header, lays the file out, and writes each slice at its place as it arrives, eight at a time. It fetches only the slices that the file needs.

@@ -1,5 +1,7 @@
 # The structure of the coordinator
 
+Status: current.
+
 ## The problem
 At 759261fb, 53 of the coordinator's 94 files formed one cycle of imports. `leader.rs` had 828 lines and `message.rs` 814, and nearly every feature had to edit both.
 `durability` called back into `Leader`, which wrote four fields of `Snapshots`. The host's `Worker` had 20 flags, and `protocol` had three assertions.

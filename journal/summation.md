@@ -1,5 +1,7 @@
 # Summing fast, with bits that ignore timing
 
+Status: current.
+
 **The problem.** Results must be bit-identical on every member and between two runs with the same membership and
 inputs. Float addition depends on its order, while rounds are cut by whatever was ready at the moment. And a host of
 16 workers reads 64 MiB a step, so this is the agent's hottest loop.

@@ -1,5 +1,7 @@
 # Long sweeps
 
+Status: record.
+
 A seed shows its failure only on the commit of its sweep, since almost any change gives it another run. [The README](../docs/limitations.md) lists what is open.
 The sections after the first six are history: "open" there means that a seed had not been traced at the time.
 

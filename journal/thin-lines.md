@@ -1,5 +1,7 @@
 # A host with a thin line
 
+Status: current.
+
 ## The problem
 A cloud throttles a machine's network when its burst credit runs out. With one host of twelve at 20 Mbit/s, a job fell from 2.55 to 0.56 steps a second,
 and nobody was named. [Stragglers](patience.md) are judged by when their tensors are ready, and this host's were on time. Its links were not broken either, since bytes kept arriving.

@@ -1,5 +1,7 @@
 # A thousand hosts
 
+Status: current.
+
 ## The problem
 Cheap capacity comes as machines with one GPU, so 256 to 1,000 workers are as many hosts. `workloads/wide.toml` was run with
 759261fb on 64 four-core machines, once for each size. Every result was right.

@@ -1,5 +1,7 @@
 # A state on an accelerator
 
+Status: current.
+
 This was built without a GPU, and [has since run on one](#on-a-gpu). Every number before that section is a count on the simulated device of `tests/fake_accelerator.py`, or arithmetic.
 
 **The problem.** The runtime read the state as NumPy arrays, twice in each step. On an accelerator each reading was a blocking copy of every tensor. With AdamW the state is three times the gradients, so a worker moved

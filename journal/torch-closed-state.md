@@ -1,5 +1,7 @@
 # The closed state in the PyTorch adapter
 
+Status: current.
+
 **The problem.** The adapter guessed which of an optimizer's objects were state, by reading its source and marking clocks. Each fix of a guess made another program wrong, because a sound and an unsound program
 looked alike. [closed-state.md](closed-state.md) has the rule that replaced the guessing. This entry has the adapter's part.
 

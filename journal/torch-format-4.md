@@ -1,5 +1,7 @@
 # PyTorch jobs of format 4
 
+Status: current.
+
 **The problem.** A load must read back byte for byte, and each replayed step must give its old hash. Format 4 saved an optimizer's `state_dict`, and entries that it had inferred from the source.
 
 | option | verdict |

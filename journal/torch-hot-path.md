@@ -1,5 +1,7 @@
 # The adapter's hot path
 
+Status: current.
+
 **The problem.** A PyTorch model of 400 small tensors took 2.2 to 2.8 times as long a step as under DDP, and distilgpt2 1.3 to 1.8 times. The aim was 1.0. The main job never showed this, since its stand-in is written in Rust.
 A profile had no single cause: reading the state (11%), the guard (8%), checksums, `isfinite`, and making tensors of the results. Each was Python for every tensor, and the state has four tensors for each parameter.
 

@@ -1,5 +1,7 @@
 # Trade-offs, measured
 
+Status: current.
+
 Commit 4449c92 has the other side of each choice behind a variable; the next commit removes them. To measure again, build
 it and give its program to `python3 -m figures --program` ([docs/performance.md](../journal/runs/performance.md)); the cases'
 names are below. The machine is a 32-core AMD EPYC VM that ran nothing else, and every run passed the checker.

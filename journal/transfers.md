@@ -1,5 +1,7 @@
 # Transfers
 
+Status: current.
+
 A transfer resumes, and times out only when it stops moving. The rules are in `crates/protocol/src/transfer/`.
 
 ## The problem

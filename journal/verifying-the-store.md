@@ -1,5 +1,7 @@
 # Verifying the store before the last hosts exit
 
+Status: current.
+
 ## The problem
 Exit code 0 tells a scheduler that the machines may go, and their disks are the only way to repair the store. An independent review lost or damaged the last snapshot in six ways, and each time every host exited with 0
 ([lost](bugs/last-snapshot-lost-by-the-store.md), [damaged](bugs/last-snapshot-damaged-by-the-store.md)). The common cause was that not knowing counted as a pass.

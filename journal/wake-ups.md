@@ -1,5 +1,7 @@
 # Wake-ups, the last round, and what else a step waits for
 
+Status: current.
+
 ## The problem
 The main job computes for 300 ms, and its slowest worker for 305.6. A goodput of 0.94 needs a mean step of 319 ms with every fault included, so about 313 ms without them.
 With [the audit](audit-off-the-path.md) and [the ledger](early-release.md) off the path, a calm step takes 320 ms.

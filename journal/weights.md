@@ -1,5 +1,7 @@
 # A weight for each member, without a wait
 
+Status: current.
+
 ## The problem
 `sample_mean` weighted each member by its samples. A language model's loss is a mean over tokens, so on padded text the gradient depended on how the
 batch was dealt: on three workers it was 84% off ([the bug](bugs/mean-over-tokens.md)). The member must be able to give its own weight. But every host knew

@@ -1,5 +1,7 @@
 # When a healthy survivor may reload
 
+Status: current.
+
 ## The problem
 Promise D7 says that losing a worker, a host, the leader or the ledger makes no healthy survivor reload. It may yield in [two cases](bugs/healthy-lone-survivor-reloads.md): a sole survivor whose result nobody can confirm,
 and the replacement of one that had drifted. The manual had come to list four.

@@ -1,5 +1,7 @@
 # A loop that sets its weight failed after a change of program
 
+Status: fixed.
+
 - **Found by** an independent review of the PyTorch adapter.
 - **How it showed.** After `--adopt-settings`, or with a new part in `extra_state`, every start failed with "the step's weight was set after a submission". The
   Trainer always sets the weight, so none of its jobs could be extended.

@@ -1,5 +1,7 @@
 # Restarts hid the error for skipped steps
 
+Status: fixed.
+
 - **Found by** an independent review.
 - **How it showed.** A job exited with 0 after 64 of 300 optimizer steps.
 - **Cause.** The worker was restarted, and the count began anew. So it did after a requeue or under a new leader.

@@ -1,5 +1,7 @@
 # 101, 102: One failed read emptied the file with the only snapshot
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** One read failed with EIO while a host scanned its files at the start. The job then reported its data as lost

@@ -1,5 +1,7 @@
 # 103: A forgotten run wrote into the next run's directory
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** After `rm -rf run` or `mv run run.old` beside a run that was still going, the old run wrote its commit records

@@ -1,5 +1,7 @@
 # 104, 105, 311, 708: Snapshots that nobody needed filled the disk for good
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A job on a disk with the documented room stopped for ever after a kill (105) or a notice (311) in the middle of a snapshot.

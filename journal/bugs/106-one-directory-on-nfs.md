@@ -1,5 +1,7 @@
 # 106: A second machine emptied the files of a directory on NFS
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Two machines were given one `--dir` on NFS. The second was turned away, but had by then renamed the files that it

@@ -1,5 +1,7 @@
 # 107: A finished job whose only snapshot was damaged exited with 0, untrained
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** One bit of a finished job's last snapshot flipped, and the same command was run again. The loop ended as `"stopped"` with the untrained state, the run

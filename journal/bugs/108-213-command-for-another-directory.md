@@ -1,5 +1,7 @@
 # 108, 213: A command with `--dir` reached another directory's job
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `instep stop --dir` on a copy of a directory stopped the original. On a finished run, it stopped the

@@ -1,5 +1,7 @@
 # 109: The copies on a dead disk still counted
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A host's volume was detached while its process lived. No repair began, and `status` said that the job survived two more lost

@@ -1,5 +1,7 @@
 # 110: A loop finished with a state that the job had left behind
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A job was killed, and run again with `until` below its newest step, to get a snapshot for `instep export`. The worker ended as `"finished"` with the

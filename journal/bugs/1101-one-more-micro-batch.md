@@ -1,5 +1,7 @@
 # Workers with one more micro-batch were removed as stragglers
 
+Status: fixed.
+
 **Found by** an independent review of the core.
 
 **How it showed.** After two of 24 workers were preempted under `global_batch`, equally quick workers were removed five times in 21 steps.

@@ -1,5 +1,7 @@
 # Results that were not finite stayed in the state
 
+Status: fixed.
+
 - **Found by** an independent review.
 - **How it showed, and the test.** Jobs finished with NaN weights (scenarios 1102, 1103 and 1107).
 - **Cause.** Only steps with a blamed member were checked, minus infinity passed for a mask, and metrics had a say.

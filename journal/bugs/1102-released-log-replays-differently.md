@@ -1,5 +1,7 @@
 # The new check of averaged gradients broke the replay of a released log
 
+Status: fixed.
+
 - **Found by** a reading of the fix for scenario 1102, before its release.
 - **How it showed.** A log of 0.2.0 with a step that 0.2.0 had left in the state, and that the new check undoes, replayed to other hashes.
 - **Cause.** Whether a step is undone is part of its result, and the log did not say by which rule its members had decided.

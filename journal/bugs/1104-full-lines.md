@@ -1,5 +1,7 @@
 # Full lines were taken for broken links
 
+Status: fixed.
+
 **Found by** an independent review of the core.
 
 **How it showed.** Six many-core hosts on 100 Mbit/s committed no step in 90 s, and healthy hosts were removed.

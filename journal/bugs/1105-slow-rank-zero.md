@@ -1,5 +1,7 @@
 # Work on rank 0 removed every member in turn
 
+Status: fixed.
+
 **Found by** an independent review of the core.
 
 **How it showed.** Three seconds of work before a `broadcast` removed 15 of 16 members.

@@ -1,5 +1,7 @@
 # A bad sample was never named under a global batch
 
+Status: fixed.
+
 **Found by** an independent review of the core.
 
 **How it showed.** Four hosts gave one sample up 625 times, and no error named it.

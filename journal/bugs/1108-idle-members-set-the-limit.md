@@ -1,5 +1,7 @@
 # Members without samples set the limit for those with samples
 
+Status: fixed.
+
 **Found by** an independent review of the core.
 
 **How it showed.** Workers that compiled for 8 s were removed from the first step, since two idle members were done at once.

@@ -1,5 +1,7 @@
 # A loss in the last step split a micro-batch
 
+Status: fixed.
+
 **Found by** an independent review of the core.
 
 **How it showed.** The short last step had a micro-batch of two pieces.

@@ -1,5 +1,7 @@
 # Hosts left with the last copies of kept steps
 
+Status: fixed.
+
 **Found by** an independent review of kept steps.
 
 **How it showed.** Hosts exited without `keep this disk`, and took the only copies of kept steps along. Their handover stopped when any loop ended.

@@ -1,5 +1,7 @@
 # A spare outlived a finished job
 
+Status: fixed.
+
 **Found by** an independent review of the coordinator.
 
 **How it showed.** A spare whose first loop ends by `break` was never offered a step. Once the members had finished, it waited for its whole `timeout`, and `status` asked for more workers.

@@ -1,5 +1,7 @@
 # No standby took over between two loops
 
+Status: fixed.
+
 **Found by** an independent review of the coordinator.
 
 **How it showed.** A leader lost its links to most hosts during an evaluation between two loops. The second loop took no step for as long as the cut lasted.

@@ -1,5 +1,7 @@
 # A damaged kept step was listed without a warning
 
+Status: fixed.
+
 **Found by** an independent review of kept steps.
 
 **How it showed.** `status` listed a step that could not be exported: under commits by snapshot, on one machine, and after a coordinator's restart.

@@ -1,5 +1,7 @@
 # A host with a notice waited for a read of the whole store
 
+Status: fixed.
+
 **Found by** an independent review of the coordinator.
 
 **How it showed.** Between two loops, a spare's host was still there 40 s after its notice.

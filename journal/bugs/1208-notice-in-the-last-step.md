@@ -1,5 +1,7 @@
 # A notice in the last step gave the exit code of a preemption
 
+Status: fixed.
+
 **Found by** an independent review of the coordinator.
 
 **How it showed.** The loop ended as `"finished"`, and the host exited with its `--exit-code-on-notice`.

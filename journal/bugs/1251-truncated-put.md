@@ -1,5 +1,7 @@
 # A truncated put gets a receipt
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** The store kept half of an object of the log, and the confirmed step was lost with the hosts.

@@ -1,5 +1,7 @@
 # A pause lowers the number of copies
 
+Status: fixed.
+
 **Found by** an independent review of saved data. It was also known as KL9.
 
 **How it showed.** Three of five hosts paused for a second, and the steps of that time were confirmed with two copies. A blackout that lost those two disks lost the job. A host that returned from a pause also deleted its snapshot before it had another.

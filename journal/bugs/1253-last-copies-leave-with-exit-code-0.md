@@ -1,5 +1,7 @@
 # Hosts take the last copies away and exit with 0
 
+Status: fixed.
+
 **Found by** an independent review of saved data. It was also known as KL2.
 
 **How it showed.** All hosts of a job without a store got a notice, printed `keep this disk` and exited with 0. A scheduler released their machines, and every step was lost.

@@ -1,5 +1,7 @@
 # An unreadable record passes for an older one
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** After read errors and the loss of the ledger, a confirmed step was computed again.

@@ -1,5 +1,7 @@
 # A running host's deleted files count as copies
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** Something deleted the files in a running host's `--dir`. Its next probe passed, its copies counted again, and steps were confirmed on top of them. A kill then lost every step. The disk's id was not written again either, so the host came back as a stranger.

@@ -1,5 +1,7 @@
 # Slow syncs never save a snapshot
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** A job of 64 MB on a disk that syncs 5 MB/s never took its first step.

@@ -1,5 +1,7 @@
 # A slow store never passes its check
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** After an outage, a store that took 5.5 s for each request let no step be committed again.

@@ -1,5 +1,7 @@
 # Killed hosts' drafts fill the store
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** After two kills during snapshots, a `file://` store of the advised size had no room, and the job stood still.

@@ -1,5 +1,7 @@
 # A read error is called a loss
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** While a host's reads failed with EIO, `instep status` said `MISSING` and set `data_lost`. After such errors at a start, the host said for good that it had lost its record.

@@ -1,5 +1,7 @@
 # A store that seemed unsuitable is never tried again
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** Three seconds of `NoSuchBucket` at the start of a coordinator with an empty ledger stopped the job for good.

@@ -1,5 +1,7 @@
 # A look at the loader shifted every later batch
 
+Status: fixed.
+
 - **Found by** an independent review of the data loaders.
 - **How it showed.** Up to 224 of 800 items were never trained.
 - **Cause.** Every iterator over the sampler added to the one queue of fetched batches.

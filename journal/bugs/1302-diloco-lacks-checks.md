@@ -1,5 +1,7 @@
 # DiLoCo lacked the plain loop's checks
 
+Status: fixed.
+
 - **Found by** an independent review.
 - **How it showed, and the test.** Schedules, freezing, scalers, weights, NaN, `aside` and another `local_steps` went wrong (scenarios 1302 to 1308, 1310, 1354, 1355 and 1606).
 - **Cause.** The checks saw only the outer copy of the model.

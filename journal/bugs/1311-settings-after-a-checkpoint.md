@@ -1,5 +1,7 @@
 # New settings were ignored after a checkpoint, or in a tensor
 
+Status: fixed.
+
 - **Found by** an independent review of the PyTorch adapter.
 - **How it showed.** A rate that the program wrote into the groups of a loaded optimizer was replaced by the job's in silence (1311). `--adopt-settings` ignored
   a rate in a tensor (1314). A job that began with a checkpoint could adopt nothing, with the loading or without it (1312).

@@ -1,5 +1,7 @@
 # Adopting settings took a step at the peak rate
 
+Status: fixed.
+
 **Status:** fixed. An independent review of the clients found it.
 
 **Cause.** The constructor's rate replaced one that steps had changed.

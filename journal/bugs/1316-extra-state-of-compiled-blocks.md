@@ -1,5 +1,7 @@
 # Compiled blocks lost the model's extra state
 
+Status: fixed.
+
 **Status:** fixed. An independent review of the clients found it.
 
 **Cause.** It was loaded into a shallow copy of the module.

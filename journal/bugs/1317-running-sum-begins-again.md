@@ -1,5 +1,7 @@
 # A running sum of the weights, or an average of one layer, began again
 
+Status: fixed.
+
 - **Found by** an independent review of the PyTorch adapter.
 - **How it showed.** A resumed job finished with an average of only its second run's steps. An average of a small or deep part of the model was missed too, and
   a slow one needed about ten steps to be found.

@@ -1,5 +1,7 @@
 # A second sampler began in the middle of a pass
 
+Status: fixed.
+
 - **Found by** an independent review of the PyTorch adapter.
 - **How it showed.** In one pass over a second data set, a quarter of the items were never trained, and a quarter twice.
 - **Cause.** Every sampler counted its passes from position 0.

@@ -1,5 +1,7 @@
 # A stale file of lengths hid new rows
 
+Status: fixed.
+
 - **Found by** an independent review of the data loaders.
 - **How it showed.** A new job trained 30,000 of 50,000 rows.
 - **Cause.** A reader that began in a later chunk ended after the last chunk that was counted.

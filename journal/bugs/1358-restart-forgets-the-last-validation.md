@@ -1,5 +1,7 @@
 # A restart forgot the last validation
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** Checkpoints were named `val=0.00` until the next validation.
 - **Cause.** The notes had only the training's metrics.

@@ -1,5 +1,7 @@
 # Each worker decided alone which checkpoint is best (1401), and what it is called (1403)
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** With noise in the validation, a worker that was not the writer overwrote best.ckpt. Beside an earlier experiment's best.ckpt, it tested or overwrote that file.
 - **Cause.** The strategy inherited `reduce_boolean_decision`, `reduce` and `barrier` from a single device, and nothing seeded a validation.

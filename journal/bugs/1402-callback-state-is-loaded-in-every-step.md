@@ -1,5 +1,7 @@
 # Callbacks' state was loaded in every step (1402, 1407)
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** A `max_time` of 30 s ended after 16 s. A `deque` became a list, and what `on_pre_optimizer_step` counted or logged was undone.
 - **Cause.** Running callbacks were given the writer's state after each step, under the Trainer also on the writer and as JSON.

@@ -1,5 +1,7 @@
 # `sync_dist` was ignored at an epoch's end
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** The mean of an epoch's losses was that of the writer's half.
 - **Cause.** Only the hooks around a batch were reduced.

@@ -1,5 +1,7 @@
 # A restart at an epoch's end never resumed
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** `torch.stack` of an empty list failed in `on_train_epoch_end`, in every restart.
 - **Cause.** The hooks after the last step are repeated, in a process that has had no batch.

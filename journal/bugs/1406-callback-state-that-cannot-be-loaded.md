@@ -1,5 +1,7 @@
 # A NumPy number in a callback's state ended the job
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** Every restart failed with "Weights only load failed".
 - **Cause.** Anything was saved, and little was loaded.

@@ -1,5 +1,7 @@
 # A loss in an epoch's first step stopped the job
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** After a thaw in `on_train_epoch_start`, the survivor failed with "did not change requires_grad again".
 - **Cause.** Each attempt begins with the job's flags and buffers, and only the first called the hook.

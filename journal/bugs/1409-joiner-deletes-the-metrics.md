@@ -1,5 +1,7 @@
 # A joiner deleted metrics.csv
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** A script called `validate` before `fit`. A joiner's call deleted the running job's rows, and later rows had other columns than their header.
 - **Cause.** The stock writer deletes the file that it finds, and knows only its own columns.

@@ -1,5 +1,7 @@
 # A batch of `None` ended the job
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** `training_step` got `None`, in every restart.
 - **Cause.** The loop lacked Lightning's test for it.

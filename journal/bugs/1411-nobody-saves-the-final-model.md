@@ -1,5 +1,7 @@
 # Nobody saved the final model
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** The writer was killed in the last evaluation. The survivor exited with 0, and its `save_model` wrote nothing.
 - **Cause.** The last writer was chosen once, before that evaluation, and only it saved.

@@ -1,5 +1,7 @@
 # A Lightning fork overwrote the old job's checkpoints
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** A fork with a new `dirpath` wrote over best.ckpt and last.ckpt in the old one.
 - **Cause.** The job's `dirpath` always replaced the program's.

@@ -1,5 +1,7 @@
 # A loader's own __iter__ was bypassed
 
+Status: fixed.
+
 - **Found by** an independent review of the data loaders.
 - **How it showed.** The model trained on data that was not normalized.
 - **Cause.** The trainers build a plain loader from the data set and the collate_fn.

@@ -1,5 +1,7 @@
 # A shorter later epoch crashed every restart
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** A bare `IndexError` in the second epoch.
 - **Cause.** Every epoch was taken to be as long as the first.

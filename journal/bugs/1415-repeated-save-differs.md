@@ -1,5 +1,7 @@
 # A repeated save gave other files (1415, 1804)
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** After a restart, the Trainer's best checkpoint was one that it had deleted. After `max_epochs` was raised, Lightning went on in best-v1.ckpt.
 - **Cause.** The callbacks' state after step N is saved with step N+1. So a job that resumes after N has the state from before its checkpoint and the files from after it. And the repeated evaluation drew other masks.

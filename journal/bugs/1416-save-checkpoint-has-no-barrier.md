@@ -1,5 +1,7 @@
 # `save_checkpoint` returned before the file was there
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** After `fit`, a worker saved and then loaded an earlier run's file.
 - **Cause.** The job was closed, and `barrier` waited for nobody.

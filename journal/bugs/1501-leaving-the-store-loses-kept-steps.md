@@ -1,5 +1,7 @@
 # `instep store --none` lost the oldest kept steps
 
+Status: fixed.
+
 **Found by** an independent review of kept steps.
 
 **How it showed.** The command succeeded and `status` listed every kept step, but the oldest were on no disk.

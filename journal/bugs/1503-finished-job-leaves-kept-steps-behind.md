@@ -1,5 +1,7 @@
 # A finished job's hosts exited before its new store had the kept steps
 
+Status: fixed.
+
 **Found by** an independent review of kept steps.
 
 **How it showed.** `instep store URL` failed in about a third of the runs, and advised accepting a loss.

@@ -1,5 +1,7 @@
 # A dry run did not name the kept steps that a move gave up
 
+Status: fixed.
+
 **Found by** an independent review of kept steps.
 
 **How it showed.** `instep store --dry-run` printed no loss, and accepting it gave up the older kept steps.

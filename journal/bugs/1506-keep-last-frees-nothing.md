@@ -1,5 +1,7 @@
 # `--keep-last 0` freed nothing in a finished job
 
+Status: fixed.
+
 **Found by** an independent review of kept steps.
 
 **How it showed.** The steps left the record, and their objects stayed in the store.

@@ -1,5 +1,7 @@
 # A restarted coordinator migrated the job while an old host was dialling
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** A coordinator that waited for a host of the first release was restarted. It admitted the new workers at once, which moved the job to the new format.

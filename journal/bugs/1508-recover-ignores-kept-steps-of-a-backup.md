@@ -1,5 +1,7 @@
 # `instep recover` ignored a restored backup's kept steps
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** After a restore the job went back to step 0 although the kept step 30 was whole, or it went on and deleted the backup's kept steps.

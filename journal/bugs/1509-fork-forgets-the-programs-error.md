@@ -1,5 +1,7 @@
 # A fork forgot the program's saved error
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** A loop changed the state after step 20, and the job refused to go on. A fork of step 20 ran the same program to its end, with a wrong model and exit code 0.

@@ -1,5 +1,7 @@
 # `export --weights` dropped an `_extra_state` in silence
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** The export succeeded without a word, and `load_state_dict` refused the file for a missing key.

@@ -1,5 +1,7 @@
 # The way out of a log that can't be replayed led nowhere
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** With hosts under `--attach`, as the manual says, `instep recover --accept-data-loss` said that the job goes on, and gave nothing up. The replays then failed again.

@@ -1,5 +1,7 @@
 # The leader emptied a restored store
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** A running leader deleted the only snapshot in a restored backup.

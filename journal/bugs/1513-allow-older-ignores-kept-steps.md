@@ -1,5 +1,7 @@
 # An export of what is left ignores kept steps
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** With the last snapshot lost, the export failed although a kept step was whole.

@@ -1,5 +1,7 @@
 # `instep recover` overlooked a connected old disk
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** It said that no whole snapshot was left and went to step 0, although a connected host had all of step 30.

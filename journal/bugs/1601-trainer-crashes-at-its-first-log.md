@@ -1,5 +1,7 @@
 # The Trainer dies at its first log on a GPU
 
+Status: fixed.
+
 - **Found by** an independent review of the code for GPUs, by reading.
 - **How it shows:** "No backend type associated with device type cpu" at the first log, and again in every restart.
 - **Cause:** `TrainerRun` made `_tr_loss` in host memory, and the Trainer gathers it through Accelerate's NCCL group.

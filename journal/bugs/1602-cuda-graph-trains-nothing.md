@@ -1,5 +1,7 @@
 # A loop that replays a CUDA graph trained nothing
 
+Status: fixed.
+
 - **Found by** an independent review, by reading.
 - **How it showed.** It has been shown only with a stand-in for the graph, on a CPU.
 - **Cause.** A replay fires no hook, and writes into gradients that the step has already dropped. So every parameter seemed to be unused.

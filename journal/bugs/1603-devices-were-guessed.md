@@ -1,5 +1,7 @@
 # A load guessed each tensor's device
 
+Status: fixed.
+
 - **Found by** an independent review, on the simulated device.
 - **How it showed.** A model on two devices (1603), or a tensor that `extra_state` made late (1604), could never resume. A fused optimizer could not move to
   another kind of machine (1605).

@@ -1,5 +1,7 @@
 # The Trainer's schedule moved on in skipped steps
 
+Status: fixed.
+
 - **Found by** an independent review of accelerators.
 - **How it showed.** With `fp16` and plain AdamW, skipped steps used up the warm-up. It was seen on a CPU, with a scaler put in by hand.
 - **Cause.** The adapter steps the schedulers in every step, and the stock Trainer does not after a skip.

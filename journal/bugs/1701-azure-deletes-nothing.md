@@ -1,5 +1,7 @@
 # With the manual's permissions, nothing is deleted on Azure
 
+Status: fixed.
+
 **Found by** an independent review of stores and clouds.
 
 **How it showed.** On a mock of Azure's documented permissions, the container grew without bound.

@@ -1,5 +1,7 @@
 # An event that Azure schedules days ahead stops the job
 
+Status: fixed.
+
 **Found by** an independent review of stores and clouds.
 
 **How it showed.** A host left at every start, for the seven days before a Redeploy.

@@ -1,5 +1,7 @@
 # An expired token is kept
 
+Status: fixed.
+
 **Found by** an independent review of stores and clouds.
 
 **How it showed.** With a wrong clock, or after a suspend, a token of Azure's or Google's was sent through 1,750 refusals.

@@ -1,5 +1,7 @@
 # Keys that are slow to renew are never renewed
 
+Status: fixed.
+
 **Found by** an independent review of stores and clouds.
 
 **How it showed.** A `credential_process` that took 12 s stopped the job for good.

@@ -1,5 +1,7 @@
 # A host whose key file comes late never opens the store
 
+Status: fixed.
+
 **Found by** an independent review of stores and clouds.
 
 **How it showed.** No step was committed, long after the file had come.

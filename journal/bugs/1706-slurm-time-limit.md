@@ -1,5 +1,7 @@
 # Slurm's time limit ends the run
 
+Status: fixed.
+
 **Found by** an independent review of stores and clouds.
 
 **How it showed.** When a host outlasted the warning, the job ended in the state TIMEOUT.

@@ -1,5 +1,7 @@
 # A slow lookup keeps the bucket out of reach
 
+Status: fixed.
+
 **Found by** an independent review of stores and clouds.
 
 **How it showed.** When lookups took 5 s, no new connection to the bucket was made.

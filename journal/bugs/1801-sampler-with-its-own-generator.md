@@ -1,5 +1,7 @@
 # A sampler with its own generator changed its order at a restart
 
+Status: fixed.
+
 - **Found by** an independent review of the data loaders.
 - **How it showed.** 13 of 48 items came twice in an epoch, and 13 never.
 - **Cause.** A new process took the sampler's second draw for the present epoch.

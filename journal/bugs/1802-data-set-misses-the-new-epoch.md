@@ -1,5 +1,7 @@
 # The data set never saw the new epoch
 
+Status: fixed.
+
 - **Found by** an independent review of the data loaders.
 - **How it showed.** With a loader process every epoch had the data of the first, and without one each epoch's first step was late.
 - **Cause.** One iterator served the whole job, and a step's batches were fetched before its hooks.

@@ -1,5 +1,7 @@
 # A paused writer destroyed the best checkpoint
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** A writer that woke after the job had gone on wrote step 4 over best.ckpt, or pruned checkpoint-12.
 - **Cause.** It wrote and deleted under the final names. The leader could give its work to another member, but could not stop it.

@@ -1,5 +1,7 @@
 # Loader processes drew the same numbers on every host
 
+Status: fixed.
+
 - **Found by** an independent review of the data loaders.
 - **How it showed.** 144 items got 48 different random numbers.
 - **Cause.** Stock loaders seed their processes by rank, and a worker's rank is 0 or 1.

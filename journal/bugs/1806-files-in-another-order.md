@@ -1,5 +1,7 @@
 # Hosts that listed their files in different orders trained rows twice or never
 
+Status: fixed.
+
 **Found by** an independent review of the data.
 
 **How it showed.** Two hosts passed `load_dataset` the same files in different orders. Half of the rows were trained twice, half never, and the job exited with 0.

@@ -1,5 +1,7 @@
 # Token files were misread
 
+Status: fixed.
+
 - **Found by** an independent review of the data loaders.
 - **How it showed.** A header was trained as tokens, a second array was dropped, a file in Fortran order was copied for each block, and a refusal gave a false reason.
 - **Cause.** `_map_tokens` checked neither the size nor other marks than that of NumPy, and reshaped every array.

@@ -1,5 +1,7 @@
 # An empty row group crashed the count
 
+Status: fixed.
+
 - **Found by** an independent review of the data loaders.
 - **How it showed.** Every worker crashed with ArrowInvalid.
 - **Cause.** `datasets` takes the batch size from the first row group that it is given, and Arrow refuses zero.

@@ -1,5 +1,7 @@
 # A trainer that resumed with another `global_batch` ended too early or too late
 
+Status: fixed.
+
 - **Found by** an independent review of the data loaders.
 - **How it showed.** With twice the size, `fit` returned after 1.5 of 3 epochs. With half, it trained 3.75.
 - **Cause.** Items follow the job's positions, and epochs the step's number times the present size, which was not saved.

@@ -1,5 +1,7 @@
 # Another user exports the model
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** A user without the token exported the state from a host's directory.

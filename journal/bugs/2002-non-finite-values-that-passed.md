@@ -1,5 +1,7 @@
 # Values that were not finite passed for masks and records
 
+Status: fixed.
+
 - **Found by** an independent tester.
 - **How it showed.** Jobs finished with NaN weights after minus infinity in an accumulator (2002), a NaN beside a clipped infinity (2003), or NaN in an array of
   float8, a structured array or a running norm (2005).

@@ -1,5 +1,7 @@
 # Steps that only the workers skipped were never counted
 
+Status: fixed.
+
 - **Found by** an independent tester.
 - **How it showed.** Float16 sums overflowed in 390 of 400 steps, and the job finished with exit code 0, at once or when it was run again.
 - **Cause.** The leader counted only steps with a member to blame, and each worker's own count was lost with the process.

@@ -1,5 +1,7 @@
 # 201: One SlowDown failed the lookup of a whole snapshot
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A store answered a quarter of its reads with SlowDown. A snapshot of 32 slices was written and never counted,

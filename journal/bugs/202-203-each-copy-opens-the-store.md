@@ -1,5 +1,7 @@
 # 202, 203: Each copied object opened the old store anew
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Moving a job out of a bucket deposed one leader after another (202). Moving it out of a share that hung used up

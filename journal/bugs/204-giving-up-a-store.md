@@ -1,5 +1,7 @@
 # 204: Giving a store up destroyed the members' state
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A job that used `advance` lost its store, and the operator ran `instep store URL --accept-data-loss` while the

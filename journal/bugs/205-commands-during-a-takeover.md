@@ -1,5 +1,7 @@
 # 205: `resize`, `evict` and `stop` failed at once during a takeover
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A command that was given just as the leader died found its successor still reading the store, and exited with 1

@@ -1,5 +1,7 @@
 # 206: Without members, `status` vouched for a store that was gone
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A job's hosts were all preempted, and its store was then deleted, or its objects were cut to no bytes.

@@ -1,5 +1,7 @@
 # 207: A leader whose clock was ahead deleted objects while they were written
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With a clock 15 minutes ahead of the file server's, the leader deleted every draft in a `file://` store as abandoned, and

@@ -1,5 +1,7 @@
 # 208, 405: A coordinator took its address in the ledger for its own claim
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Coordinators with one hostname deposed each other 15 to 30 times a second. A leader that was restarted beside its

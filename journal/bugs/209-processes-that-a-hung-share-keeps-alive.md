@@ -1,5 +1,7 @@
 # 209: `export` and the coordinator never exited while a share hung
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The export gave its listing up and then hung without a word. A coordinator outlived SIGTERM, and kept

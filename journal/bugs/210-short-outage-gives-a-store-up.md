@@ -1,5 +1,7 @@
 # 210: A store that was silent for a second was given up
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A job without hosts was moved with `instep store URL --accept-data-loss`. The old store held its answers back

@@ -1,5 +1,7 @@
 # Master weights undo a DiLoCo job
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** With an inner optimizer that keeps master weights, the first step after a restart threw all training away.
 - **Cause.** `LocalTraining.reset` (python/instep/torch/_local_training.py) loads only the model, which the optimizer then overwrites.

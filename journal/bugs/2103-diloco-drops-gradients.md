@@ -1,5 +1,7 @@
 # DiLoCo lacks the checks of gradients
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** With `local_steps`, a `zero_grad` before `advance` trained nothing, and a GAN that does not freeze mixed its losses. Both finished with 0.
 - **Cause.** `LocalTraining.step` (python/instep/torch/_local_training.py) has none of the checks of `Gradients` and `Passes`.

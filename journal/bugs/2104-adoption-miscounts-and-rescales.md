@@ -1,5 +1,7 @@
 # An adoption miscounted a schedule, or kept the wrong factor
 
+Status: fixed.
+
 - **Found by** an independent tester.
 - **How it showed.** A longer schedule took the rate back to its peak under a warm-up that hands over, and to 0 with `start_step` (2104). A constant rate became
   0 after a decay by hand (2111). Halving the rate undid a plateau's cuts (2112).

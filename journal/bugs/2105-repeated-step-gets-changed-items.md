@@ -1,5 +1,7 @@
 # A repeated step gets changed items
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** After a kill, a loop that masks its rows in place got the masked rows again, and trained on wrong labels.
 - **Cause.** `Shards.__getitem__` (python/instep/data/_shards.py) hands out the objects that it keeps for later reads.

@@ -1,5 +1,7 @@
 # DiLoCo undoes changes to parameters that no optimizer holds
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** With `local_steps`, a frozen teacher that a hook of the optimizer updates kept its first weights, and the job finished with 0.
 - **Cause.** `LocalTraining.hand_over` (python/instep/torch/_local_training.py) leaves such parameters out, and `reset` overwrites them unchecked.

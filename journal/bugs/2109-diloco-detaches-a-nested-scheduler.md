@@ -1,5 +1,7 @@
 # DiLoCo detaches a nested scheduler
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** Under DiLoCo, once a step of the job began again, a warm-up that hands over to a decay stayed at its peak rate for good.
 - **Cause.** `LocalTraining` (python/instep/torch/_local_training.py) rewinds to a `deepcopy` of the `state_dict`, whose inner scheduler has a copy of the optimizer.

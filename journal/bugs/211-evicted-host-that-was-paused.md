@@ -1,5 +1,7 @@
 # 211: An evicted worker that was paused joined again
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `instep evict` succeeded for a paused host. Its worker woke, joined again and trained on.

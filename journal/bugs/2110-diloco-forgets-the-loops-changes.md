@@ -1,5 +1,7 @@
 # DiLoCo forgets what the loop has changed
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** Under DiLoCo, a rate that the loop cuts before `advance`, or a dropout rate that it sets once, is not refused, and a restart silently undoes it.
 - **Cause.** `LocalJob._steps` (python/instep/torch/_diloco.py) compares rates only after `advance`, and `Leftovers` watches the outer copy.

@@ -1,5 +1,7 @@
 # DiLoCo sums in a tensor's own type
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** Over 500 local steps of DiLoCo, a bfloat16 sum gave 2,048 for 3,000, and an int32 sum wrapped around.
 - **Cause.** `LocalSums.add` (python/instep/torch/_local_training.py) widens only means.

@@ -1,5 +1,7 @@
 # DiLoCo misnumbers steps after a break
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** Under DiLoCo, after a `break` in local step 25, the next loop had five steps with the number 30.
 - **Cause.** `LocalJob._plan` (python/instep/torch/_diloco.py) takes the samples that are left for those of a lost worker.

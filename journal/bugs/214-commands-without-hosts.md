@@ -1,5 +1,7 @@
 # 214: With all hosts gone, `export`, `stop` and `store` failed
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A job with a store lost all its hosts while steps were agreed and not committed. The next leader waited for a

@@ -1,5 +1,7 @@
 # With slow listings, `--keep-last 0` freed nothing
 
+Status: fixed.
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** With listings of 1 s and commits by snapshot, twenty dropped steps stayed in the bucket for 800 steps.

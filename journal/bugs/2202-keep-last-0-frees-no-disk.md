@@ -1,5 +1,7 @@
 # `--keep-last 0` frees no disk in a finished job
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools and the upgrade.
 
 **How it showed.** On one machine, `--dir` kept 11 states and the store 8, also after a second run. No fault.

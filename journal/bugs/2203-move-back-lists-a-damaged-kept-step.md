@@ -1,5 +1,7 @@
 # A move back to the old store lists a damaged kept step again
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** A move failed for a damaged kept step. The move back succeeded, and `status` listed that step, which could not be exported.

@@ -1,5 +1,7 @@
 # After a stop without hosts, export wrote an old step
 
+Status: fixed.
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** `instep stop && instep export` exited with 0, and wrote step 0 of 53.

@@ -1,5 +1,7 @@
 # Kept steps that the disks had trimmed are listed after a store is given up
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** After `instep store --none --accept-data-loss`, 11 of 20 kept steps were on no disk. The command named none, and `status` listed all.

@@ -1,5 +1,7 @@
 # A dry run hides the kept steps that a working store lacks
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools and the upgrade.
 
 **How it showed.** `instep store --none --dry-run` printed "Nothing would be given up". `--accept-data-loss` then gave up two kept steps that stopped hosts had whole.

@@ -1,5 +1,7 @@
 # A repeated fork succeeded although its data was gone
 
+Status: fixed.
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** A fork's store had lost its slice. The same command exited with 0, and said that the fork was there already.

@@ -1,5 +1,7 @@
 # A restart repeated what an epoch's first hook does to a buffer
 
+Status: fixed.
+
 - **Found by** an independent test of the trainers' fixes.
 - **How it showed.** A temperature was halved five times in four epochs.
 - **Cause.** A process that begins inside an epoch calls that hook, and the job's buffer has its effect already.

@@ -1,5 +1,7 @@
 # A fork of a job of 0.2.0 deleted that job's checkpoint
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** A Lightning job of 0.2.0 logs into `first`, where the default callback also keeps its checkpoint. It is stopped in its second epoch. This version forks it, and runs the fork with a logger in `second`. The fork writes its checkpoints into `first`, and deletes the old job's only one.
 - **Cause.** `Run.is_new_fork` in _trainers/run.py compares the job's id with the one in the notes. 0.2.0 wrote none, so the fork counts as the same job, and takes its `dirpath` and its best checkpoint.

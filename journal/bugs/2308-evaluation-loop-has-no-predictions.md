@@ -1,5 +1,7 @@
 # `evaluation_loop` returned no predictions
 
+Status: fixed.
+
 - **Found by** an independent test of the trainers' fixes.
 - **How it showed.** An override of `evaluate` failed with a `TypeError`.
 - **Cause.** Only the metrics pass through the leader.

@@ -1,5 +1,7 @@
 # With sequential sampling, the Trainer's data set was never told the epoch
 
+Status: fixed.
+
 - **Found by** an independent test of the trainers' fixes.
 - **How it showed.** All epochs had the first one's rows.
 - **Cause.** The loader's `set_epoch` was called only for a sampler whose order has to be drawn.

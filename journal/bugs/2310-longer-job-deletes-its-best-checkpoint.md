@@ -1,5 +1,7 @@
 # A job that was made longer deleted its best checkpoint
 
+Status: fixed.
+
 - **Found by** an independent test of the trainers' fixes.
 - **How it showed.** It forgot that its old last step was the best.
 - **Cause.** That verdict was read back only after an evaluation, which the longer job did not repeat.

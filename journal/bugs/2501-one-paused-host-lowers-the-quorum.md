@@ -1,5 +1,7 @@
 # One paused host lowers the number of lost disks that a job survives by itself
 
+Status: open.
+
 **Found by** an independent review of the fixes to copies and recovery.
 
 **How it showed.** One host of five paused for ten steps. After a blackout that lost two disks, the job waited for `instep recover`, although no step was lost. So did a job of three hosts that lost one disk.

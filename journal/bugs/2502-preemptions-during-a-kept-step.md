@@ -1,5 +1,7 @@
 # Preemptions keep a job at a kept step for ever
 
+Status: open.
+
 **Found by** an independent review of the fixes to kept steps. Release 0.2.0 passes the scenario.
 
 **How it showed.** Four hosts needed 12 s for a kept step's snapshot, and one was replaced every 3 s. The members dwindled to none although successors were waiting, and each new set began the snapshot again.

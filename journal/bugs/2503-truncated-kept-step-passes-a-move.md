@@ -1,5 +1,7 @@
 # A move succeeds although the store has only half of a kept slice
 
+Status: fixed.
+
 **Found by** an independent review of the fixes to stores.
 
 **How it showed.** A job got its first store, which confirmed one put of a kept step and kept half of it. `instep store` exited with 0, and the step was lost with the hosts.

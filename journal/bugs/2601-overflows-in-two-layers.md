@@ -1,5 +1,7 @@
 # Overflows in two layers of a flat gradient stay in the state
 
+Status: fixed.
+
 - **Found by** an independent review of the core under faults.
 - **How it showed.** One element of each of two layers overflowed in a flat gradient. The step was not undone, and the job finished with 0 and NaN weights.
 - **Cause.** `is_spoilt` in crates/worker/src/non_finite.rs asks for two new elements in one array, and does not add the arrays up.

@@ -1,5 +1,7 @@
 # The trainers crashed on a buffer in `local`
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers' fixes.
 - **How it showed.** A buffer that was sparse, `None` or made by `validate` ended the job before step 1.
 - **Cause.** `HookChanges` compared and copied every buffer.

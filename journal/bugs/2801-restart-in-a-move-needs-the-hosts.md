@@ -1,5 +1,7 @@
 # A coordinator's restart in a move leaves the job waiting for hosts that are gone
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools, with random sequences of commands.
 
 **How it showed.** A stopped job without hosts was moved between two stores, and its coordinator was killed just after the closing record. Started with the new store, it waited for the last hosts' disks. The repeated command timed out, and a new host made no step. `instep recover --accept-data-loss` ended the wait, and lost no step.

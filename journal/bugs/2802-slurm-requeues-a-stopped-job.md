@@ -1,5 +1,7 @@
 # The Slurm script requeues a job that was stopped
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools, with scripts in place of Slurm's commands.
 
 **How it showed.** One of two hosts left on a notice, and the job went on. After a later `instep stop`, the script ended the coordinator and called `scontrol requeue`, which lifts the stop.

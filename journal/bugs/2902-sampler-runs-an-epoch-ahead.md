@@ -1,5 +1,7 @@
 # A sampler that keeps state ran an epoch ahead
 
+Status: fixed.
+
 - **Found by** [the differential test](../differential.md).
 - **How it showed.** A Lightning script has a sampler that draws each epoch's order from a generator of its own, and a loader with one process. There is no fault. Each epoch got the order that stock Lightning gives the next, so a curriculum that counts its epochs this way missed its first.
 - **Cause.** Lightning's `setup_data` opens the stock loader, whose prefetching uses up the sampler's first draw. Stock Lightning trains the first epoch from that iterator. instep drops it, and asks the sampler again.

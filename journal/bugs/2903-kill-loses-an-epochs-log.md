@@ -1,5 +1,7 @@
 # A kill at an epoch's end lost that epoch's log
 
+Status: fixed.
+
 - **Found by** [the differential test](../differential.md).
 - **How it showed.** Two workers train under Lightning, and log a value with `on_epoch=True`. The writer is killed in `on_train_epoch_end`. The job finished with the right weights, but metrics.csv had no row for that epoch.
 - **Cause.** A survivor kept its logs for a change of writer only if the step's end had an evaluation. So a kill in any other hook after a step lost them, under the Trainer too.

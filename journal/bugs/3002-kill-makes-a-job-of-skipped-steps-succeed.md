@@ -1,5 +1,7 @@
 # A kill makes a job of skipped steps succeed
 
+Status: fixed.
+
 - **Found by** an independent review of the core under faults.
 - **How it showed.** Steps 21 to 120 had NaN gradients. After one kill after step 100, the same command finished with 0. So did a second run on the store with an empty `--dir`.
 - **Cause.** `resume` (coordinator/recovery/resume.rs) empties `non_finite` when it gives up all agreed steps, although the log has the history. Workers count only from the snapshot.

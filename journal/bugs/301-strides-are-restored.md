@@ -1,5 +1,7 @@
 # 301: An array in Fortran order came back in C order
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `apply` stored `w[:, kept]`. After a restart NumPy's sums rounded differently, no replay had the

@@ -1,5 +1,7 @@
 # 302: Of two entries that once shared memory, the first by name kept it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An average began as the weights themselves, and `apply` replaced it. After a resume the program's `w`

@@ -1,5 +1,7 @@
 # 303, 503: A change that every loop made got receipts, and could never be replayed
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Every worker's loop halved a learning rate in the state, or wrote to a few weights through `.data`. Nothing was said. After the next crash no

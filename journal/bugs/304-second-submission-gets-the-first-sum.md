@@ -1,5 +1,7 @@
 # 304: A second submission of one name got the first one's sum
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Two workers called `step.submit("loss", x, "sum").wait()` three times in one step. The second and third `wait`

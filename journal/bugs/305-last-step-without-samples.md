@@ -1,5 +1,7 @@
 # 305: A worker was offered the last step without samples
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Four workers ran the README's loop with `batch=8` and `samples=100`. Rank 0 got the last four samples, and the others none. Their

@@ -1,5 +1,7 @@
 # 306, 307: A busy log starved snapshots and learners, and filled the disk
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With large steps and little compute, the disk was nearly always writing the log. A joiner never caught up (306). A snapshot

@@ -1,5 +1,7 @@
 # 308: One slow sample removed every worker that was dealt it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A sample that took 2 s, among steps of 50 ms, cost 50 epochs in 40 s and left one or two of eight workers.

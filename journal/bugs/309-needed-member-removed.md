@@ -1,5 +1,7 @@
 # 309: A late member was removed although the job could not go on without it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With `--min-workers 4`, one of four workers slowed to 1.5 s a step. It was removed after 1 s, again and again, and no

@@ -1,5 +1,7 @@
 # 310: A transpose of a result stayed in the state, and changed under it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `apply` kept `update["w"].T`. Later results replaced its bytes on all workers alike, and the job

@@ -1,5 +1,7 @@
 # `sampler.index` names other items after a turn
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** Two samplers took turns. For 10 of 40 steps, `index` then named other items than were trained. The scenario passes on 0.2.0.
 - **Cause.** A `Place` in python/instep/torch/_turns.py knows only its last turn, and `own_position` returns an earlier position unchanged.

@@ -1,5 +1,7 @@
 # A hook draws other numbers on each worker
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** `on_train_epoch_start` shuffled the data set with `torch.randperm`. On two workers, later epochs had 37 and 36 of 48 items, and under DDP all.
 - **Cause.** `Run.seeded_for` in python/instep/_trainers/run.py leaves PyTorch's generator as the worker's own last batch left it. No generator is seeded for an epoch's hooks.

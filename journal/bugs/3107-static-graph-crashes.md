@@ -1,5 +1,7 @@
 # `static_graph` crashes the first backward pass
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** With `ddp_static_graph=True`, the Trainer failed in an internal assertion of PyTorch, as did a loop with Accelerate. The stock Trainer works under DDP.
 - **Cause.** `plain_model` in python/instep/torch/_plain.py turns the wrapper's synchronisation off, which a static graph needs in its first pass.

@@ -1,5 +1,7 @@
 # A writer that wakes up still calls `on_save`
 
+Status: fixed.
+
 - **Found by** an independent review of the clients and connectors.
 - **How it showed.** The writer was paused in the save of step 4, and woke at step 18. Its callback made checkpoint-4 again, without weights, and the next save deleted checkpoint-16 in its place.
 - **Cause.** `save_in_job` in python/instep/_trainers/saving.py returns in silence when the job has gone on, and the worker stays the writer for that step's callbacks.

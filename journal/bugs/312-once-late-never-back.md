@@ -1,5 +1,7 @@
 # 312: A worker that was late once never got back
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Its first step after an absence took 1.5 s, as when a loader refills or a large state is hashed. It was removed at every

@@ -1,5 +1,7 @@
 # A lost host keeps the Slurm script from requeueing
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** With scripts in place of Slurm's commands, one of two hosts was killed, and the other later left on a notice. The script exited with 137, and did not requeue the unfinished job.

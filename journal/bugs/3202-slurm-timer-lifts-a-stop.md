@@ -1,5 +1,7 @@
 # The Slurm script's timer lifts a stop
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** With scripts in place of Slurm's commands, a job was stopped, and still evaluated 90 s after the warning of the time limit. The script requeued it.

@@ -1,5 +1,7 @@
 # A dry run upgrades a job for good
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** After this version's `instep recover --dir`, without `--accept-data-loss`, 0.2.0 refused its own job.

@@ -1,5 +1,7 @@
 # A dry run makes a backup the newest
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** After `instep recover --dir` on a backup of step 30, an export from the backup and the job's directory wrote step 30 instead of 100, with exit code 0 and no warning.

@@ -1,5 +1,7 @@
 # A restart mixes up the checkpoints of two callbacks
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** One Lightning callback saved by time and one by `val_loss`, both after step 8 and into one folder. After a kill in step 9, the second overwrote the first one's file and later deleted it. The first ended with a `best_model_path` that does not exist.

@@ -1,5 +1,7 @@
 # A fork deletes the old job's checkpoint in a subfolder
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** A Lightning job saved into `out/first`, and its fork into `out`. The fork's first save deleted the old job's only checkpoint.

@@ -1,5 +1,7 @@
 # A job can't move on from a store that is too small
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** A fleet without a store was given one with no room for a snapshot. `instep store` with a larger one then waited for room in the small one until its timeout, also with `--accept-data-loss`. Only `--none`, which nothing names, got it out.

@@ -1,5 +1,7 @@
 # An export through the leader misses a restored backup
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** After a store was restored from a backup, `instep export --join --allow-older` failed, even with the `--store` that its hint names. With `--store` alone it wrote the backup's step.

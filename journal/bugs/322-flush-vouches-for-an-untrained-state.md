@@ -1,5 +1,7 @@
 # 322: `flush` returned `True` for a state that was never loaded
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A resumed job's host got its preemption notice while the program was starting, or a host arrived after the others had

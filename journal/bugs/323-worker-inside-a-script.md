@@ -1,5 +1,7 @@
 # 323: A shell script was taken for the worker that it starts
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A notice to every process ended the script, and then the run, in the middle of the worker's step. A killed

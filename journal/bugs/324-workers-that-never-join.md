@@ -1,5 +1,7 @@
 # 324: Workers that never joined made a successful run
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A wrapper dropped `INSTEP_AGENT`. Each worker trained alone in a temporary job, and `instep run` exited with 0

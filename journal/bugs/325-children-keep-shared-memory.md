@@ -1,5 +1,7 @@
 # 325: A dead worker's children kept its shared memory
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Each kill of a worker with a process pool leaked its whole arena, and after the run the children held the heap

@@ -1,5 +1,7 @@
 # 326: A full log pipe stopped the leader and the launcher
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With stderr on a pipe that nobody read, the next change of membership stopped the job, and SIGTERM was ignored.

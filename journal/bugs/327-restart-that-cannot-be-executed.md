@@ -1,5 +1,7 @@
 # 327: One failed `exec` ended the host and its healthy workers
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A worker was killed while its program was missing for half a second. `instep run` exited with 1 at once.

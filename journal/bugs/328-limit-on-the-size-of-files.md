@@ -1,5 +1,7 @@
 # 328: With `ulimit -f`, `instep run` died of SIGXFSZ in silence
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The command printed nothing, although the job's files had a few kilobytes.

@@ -1,5 +1,7 @@
 # 329: A command panicked after its change if its output was closed
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `instep stop` stopped the job, and exited with 101. An independent review of `17b4704` found it.

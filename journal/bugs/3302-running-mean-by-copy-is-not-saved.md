@@ -1,5 +1,7 @@
 # A running mean by `copy_` is not saved
 
+Status: fixed.
+
 - **Found by** an independent review of the PyTorch adapter's newest fixes.
 - **How it showed.** A model with a compiled block kept a running mean in its extra state. A job that was run again after step 12 ended with other weights than one that ran through.
 - **Cause.** `_LeftByAnEarlierStep.__getattr__` in python/instep/torch/_held_values.py takes the cover off when `copy_` is looked up, which is before its argument reads the old value.

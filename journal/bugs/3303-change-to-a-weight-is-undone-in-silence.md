@@ -1,5 +1,7 @@
 # A change to a weight is undone in silence
 
+Status: fixed.
+
 - **Found by** an independent review of the PyTorch adapter's newest fixes.
 - **How it showed.** Under DiLoCo, a program gave a head's prototypes new values between two loops. The next step had the old ones, with no error, as under 0.2.0.
 - **Cause.** `is_written_by_forward` in python/instep/torch/_constraints.py accepts any function that names the weight and has an in-place call, even on an activation.

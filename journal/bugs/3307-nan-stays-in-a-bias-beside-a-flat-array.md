@@ -1,5 +1,7 @@
 # NaN stays in a bias beside a flat array
 
+Status: fixed.
+
 - **Found by** an independent review of the newest fixes to the workers.
 - **How it showed.** A job that kept a flat copy of its last parameters exited with 0 and NaN in its bias.
 - **Cause.** `is_divided` in crates/worker/src/non_finite.rs is false if any array of the gradient's size has changed, so the bias counts as a record.

@@ -1,5 +1,7 @@
 # A kept step whose snapshot was resumed is never repaired
 
+Status: fixed.
+
 **Found by** an independent review of the fix of [2502](2502-preemptions-during-a-kept-step.md).
 
 **How it showed.** The store lost a slice of an earlier try. No host put it back, although all were running.

@@ -1,5 +1,7 @@
 # A paused host is forgotten too soon
 
+Status: open.
+
 **Found by** an independent review of the fix of [2501](2501-one-paused-host-lowers-the-quorum.md).
 
 **How it showed.** A host paused. Then the leader restarted (3402), another host was killed (3403), or one left on a notice (3404). The job went on to commit on too few disks, and lost steps with them.

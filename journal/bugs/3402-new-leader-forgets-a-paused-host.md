@@ -1,5 +1,7 @@
 # A new leader forgets a paused host
 
+Status: open.
+
 **Found by** an independent review of the fix of [2501](2501-one-paused-host-lowers-the-quorum.md).
 
 **How it showed.** One host paused, and the coordinator was restarted. A job of three then waited for an operator after a blackout that lost one disk.

@@ -1,5 +1,7 @@
 # A pause before a preemption lowers k
 
+Status: open.
+
 **Found by** an independent review of the fix of [2501](2501-one-paused-host-lowers-the-quorum.md).
 
 **How it showed.** One host paused, and another was then killed. The three that were left waited for an operator after a blackout that lost one disk.

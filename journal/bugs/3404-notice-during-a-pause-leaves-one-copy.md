@@ -1,5 +1,7 @@
 # A notice during a pause leaves one copy
 
+Status: fixed.
+
 **Found by** an independent review of the fix of [2501](2501-one-paused-host-lowers-the-quorum.md).
 
 **How it showed.** One of three hosts paused, and another then left on a notice. It exited with 0 and without `keep this disk`. The steps since the pause were then lost with the last host's disk.

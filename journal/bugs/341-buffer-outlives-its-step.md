@@ -1,5 +1,7 @@
 # 341: The array of a `step.buffer` pointed into the next try's memory
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A thread that was still adding to the buffer of a refused step changed the sum of the next try. An

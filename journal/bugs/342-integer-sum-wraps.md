@@ -1,5 +1,7 @@
 # 342: An integer sum wrapped
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Twice 1,500,000,000 in int32 gave -1,294,967,296, and the step was saved. Among 512 workers, 4.2

@@ -1,5 +1,7 @@
 # 343: A masked array's mask was dropped
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A masked outlier counted in a sum. A mask in the state was neither hashed nor saved, so a resumed job

@@ -1,5 +1,7 @@
 # 344: The mean of finite numbers was infinite
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Two workers averaged `finfo.min`, and got -inf. A lone worker's buffer did the same, since it is

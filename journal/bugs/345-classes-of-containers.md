@@ -1,5 +1,7 @@
 # 345: A namedtuple or a Counter that `apply` had made came back as a tuple or a dict
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A resumed job raised `AttributeError` in every run, or counted wrongly and finished with wrong

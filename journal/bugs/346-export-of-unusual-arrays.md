@@ -1,5 +1,7 @@
 # 346: complex64 and float8 were exported as uint8, and the key `__metadata__` spoiled the file
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `instep export` exited with 0. A reader got bytes in place of numbers, or could not open the file.

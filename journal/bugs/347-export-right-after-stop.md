@@ -1,5 +1,7 @@
 # 347: An export right after `instep stop` was of an old step
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `instep stop && instep export` wrote the untrained state of step 0, and exited with 0.

@@ -1,5 +1,7 @@
 # 348: `batch=2**31` and `upcoming(2**31)` aborted the process
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The worker died with "memory allocation failed" and no exception. An independent review of `17b4704` found it.

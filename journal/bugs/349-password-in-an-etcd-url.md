@@ -1,5 +1,7 @@
 # 349: The password in an `--etcd` URL was logged
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A coordinator wrote the whole URL into its log whenever a call to etcd failed.

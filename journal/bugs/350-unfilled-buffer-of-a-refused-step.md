@@ -1,5 +1,7 @@
 # 350: `advance` on a refused step ended every worker with a buffer that it had not submitted
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** At each preemption, the healthy workers whose `wait` had raised `Refused` died of a `UsageError` in

@@ -1,5 +1,7 @@
 # Upgraded job is taken for a fork
 
+Status: fixed.
+
 - **Found by** an independent review of the changes to the trainers.
 - **How it showed.** A Trainer's job of 0.2.0 is stopped, and this version goes on with it. Its folder also has checkpoint-500 of an earlier experiment. A callback adds a file to each checkpoint. The job was never forked, but its checkpoints now go to `_fork-*`, where nothing looks for them. The callback fails, since its folder is missing, and that ends the job.
 - **Cause.** `Run._find_author` in _trainers/run.py takes a job of 0.2.0 for a fork if any checkpoint in its folder is of a later step. It does so under Lightning too.

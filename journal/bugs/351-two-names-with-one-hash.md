@@ -1,5 +1,7 @@
 # 351: Two names with one 64-bit hash were summed
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** On one host the two tensors were summed under the first name. On two hosts the results differed, and

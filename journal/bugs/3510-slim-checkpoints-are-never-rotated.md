@@ -1,5 +1,7 @@
 # Slim checkpoints are never rotated
 
+Status: fixed.
+
 - **Found by** an independent review of the changes to the trainers.
 - **How it showed.** The Trainer has `save_total_limit=2`, and a callback deletes all but the weights from each checkpoint, to save room. There is no fault. No checkpoint is ever deleted, so a long job fills its disk. 0.2.0 and the stock Trainer keep two.
 - **Cause.** `save_checkpoint` in transformers/_checkpoints.py, since the fix of 3108, rotates only the folders that have a trainer_state.json.

@@ -1,5 +1,7 @@
 # A dry run locks the last release out again
 
+Status: fixed.
+
 - **Found by** an independent review of the newest fixes to the core and the operator's tools.
 - **How it showed.** After this version's `instep recover --dir` without `--accept-data-loss`, 0.2.0 refuses the ledger of its job, be it killed, stopped or finished. The guard 3203 fails too.
 - **Cause.** The dry run still claims the office in the ledger. Since the fix of 3001, `Body::Term` (job_state/entry.rs) is always written with `keeps_stop`, and 0.2.0 denies unknown fields.

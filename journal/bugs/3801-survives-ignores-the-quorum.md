@@ -1,5 +1,7 @@
 # `survives` ignores the quorum
 
+Status: fixed.
+
 **Found by** an independent check of the clients' record.
 
 **How it showed.** Without a store, `status` promised a job of two, three or four hosts one lost disk more than it goes on after.

@@ -1,5 +1,7 @@
 # A store that loses its data folder stops the job
 
+Status: open.
+
 **Found by** an independent check of the clients' record.
 
 **How it showed.** After a `file://` store had lost its folder `data`, commits waited for an operator, although all members ran. `status` named the folder and the command.

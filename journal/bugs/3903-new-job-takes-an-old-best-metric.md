@@ -1,5 +1,7 @@
 # A new job took an earlier experiment's best metric
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** A Trainer's script was run as a new job in the same folder, with another `metric_for_best_model`. It took the old job's accuracy for its own best loss, and ended with the weights of step 2 in place of 8.
 - **Cause.** Since [2310](2310-longer-job-deletes-its-best-checkpoint.md), `recall_best` took a checkpoint for the job's own if the earlier logs were equal, as those of any run with the same seed are.

@@ -1,5 +1,7 @@
 # A batch without labels hid its whole step's loss
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** One of each step's four batches had only ignored labels, and so a loss of NaN. The Trainer logged 0 in place of about 4. The weights were right.
 - **Cause.** `TrainerRun.end_step` applied `logging_nan_inf_filter` to the step's sum. The stock Trainer applies it to each batch in turn.

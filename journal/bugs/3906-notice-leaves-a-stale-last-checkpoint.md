@@ -1,5 +1,7 @@
 # A notice left a stale last.ckpt
 
+Status: open.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** With `save_last` and `save_on_exception`, a notice before Lightning's first checkpoint left last.ckpt at that step for good. The final model was in last-v1.ckpt.
 - **Cause.** `on_exception` saves after the job is closed, so the job took that file for an earlier experiment's.

@@ -1,5 +1,7 @@
 # Rank one in a world of one
 
+Status: open.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** A Lightning script makes `DistributedSampler(data, trainer.world_size, trainer.global_rank)`. Every worker but a host's first failed with "Invalid rank 1". A slice by those two numbers lacked its first item there.
 - **Cause.** The strategy gives all but the writer the rank 1, while `world_size` stays 1.

@@ -1,5 +1,7 @@
 # The writer deleted the row of a validation before `fit`
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** A Lightning script logs a baseline with `validate` before `fit`. If a host's second worker became the writer, that row was deleted from metrics.csv.
 - **Cause.** A host's first worker logs before `fit`. The writer of a new job took all rows that it found for an earlier experiment's.

@@ -1,5 +1,7 @@
 # A callback that restores the model's mode was refused
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** A callback of the Trainer read `model.training`, to put it back after a preview. The model began in `eval()`, as `from_pretrained` leaves it. The job exited with 3.
 - **Cause.** The Trainer's own `model.train()` counted as a flag that an earlier step had left.

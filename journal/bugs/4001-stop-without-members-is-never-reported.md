@@ -1,5 +1,7 @@
 # A stop without members is never reported
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** After `instep stop` of a job whose hosts had left, `status` said neither `stopped` nor `finished`.

@@ -1,5 +1,7 @@
 # A Slurm requeue lifts a stop while the workers start
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** A requeue long after a successful `instep stop` trained on, if no worker had joined meanwhile.

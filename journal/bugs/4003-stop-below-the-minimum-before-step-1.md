@@ -1,5 +1,7 @@
 # A stop below the minimum ends no worker
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** The workers of a new job that lacked `--min-workers` waited for their `timeout` after `instep stop`, and failed.

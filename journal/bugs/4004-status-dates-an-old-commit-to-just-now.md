@@ -1,5 +1,7 @@
 # Status dates an old commit to just now
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** While the store was down, `status` said that its committed step was 0.1 s old, for up to a minute.

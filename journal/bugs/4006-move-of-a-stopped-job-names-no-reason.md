@@ -1,5 +1,7 @@
 # The move of a stopped job names no reason
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** `instep store` to or from `--none` was "waiting for the leader" until its timeout.

@@ -1,5 +1,7 @@
 # A restart after a move lifts a stop
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** After `instep stop` and `instep store`, a leader that was restarted with the new `--store` often lifted the stop, although both standbys ran on.

@@ -1,5 +1,7 @@
 # Restarts of the leader lift a stop
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** The third restart in a row of a stopped job's leader lifted the stop, although two coordinators knew of it.

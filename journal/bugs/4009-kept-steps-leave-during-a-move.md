@@ -1,5 +1,7 @@
 # Hosts took kept steps away during a move to a store
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** While kept steps were being put in a job's first store, all hosts got a notice, and the coordinator was lost. No host printed `keep this disk`, although 43 of 60 kept steps were only on their disks.

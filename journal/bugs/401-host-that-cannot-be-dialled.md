@@ -1,5 +1,7 @@
 # 401: A host that can't be dialled was admitted and removed several times a second
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A host joined whose port was blocked, or whose `--advertise` was wrong. It was admitted, broke the step, was

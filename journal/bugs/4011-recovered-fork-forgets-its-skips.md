@@ -1,5 +1,7 @@
 # A recovered fork forgets its skipped samples
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** A fork lost every snapshot, and `instep recover --accept-data-loss` took it back to the beginning. It then trained on the samples of `--skip-samples`.

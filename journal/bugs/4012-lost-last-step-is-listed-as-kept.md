@@ -1,5 +1,7 @@
 # A lost last step is listed as kept
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** The store lost a finished job's newest snapshot. `status` said `AT RISK`, but still listed that step as kept.

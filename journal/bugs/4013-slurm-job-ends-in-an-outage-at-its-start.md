@@ -1,5 +1,7 @@
 # A Slurm job ends in an outage at its start
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** The store was down for over 60 s when a requeued job started. The script exited with 1, and was not requeued.

@@ -1,5 +1,7 @@
 # One SlowDown fails an export
 
+Status: fixed.
+
 **Found by** an independent review of the operator's tools.
 
 **How it showed.** A single 503 failed `instep export --store` and `instep fork`.

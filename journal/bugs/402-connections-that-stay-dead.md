@@ -1,5 +1,7 @@
 # 402: A sender kept a dead connection, and hosts were removed for it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** When a NAT forgot one connection between two hosts, one of them was removed and admitted every 1.5 s. After an outage

@@ -1,5 +1,7 @@
 # 403: A leader that was cut off from the store took 11 s to hand over
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The documents promise 4 s. With `advance`, nothing was committed for 11 s.

@@ -1,5 +1,7 @@
 # 404: A host never joined if a lookup was slow or a name's first address was dead
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With the first name server down, or with a name whose first address lost every packet, the host said

@@ -1,5 +1,7 @@
 # 406, 714: A host that could fetch nothing stopped every commit
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Without a store, and with members on fewer hosts than `--copies`, no step was committed while a further host could not fetch: behind a path that

@@ -1,5 +1,7 @@
 # 408: Neither `status` nor the worker's error said that a host can't be reached
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With the hosts' port closed, a joiner's worker gave up with no reason, and a job below `--min-workers` said that

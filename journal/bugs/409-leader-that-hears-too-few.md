@@ -1,5 +1,7 @@
 # 409: A leader that heard one host of four kept its office
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Only the leader's links had failed. The job stood below `--min-workers` for as long as the cut lasted, although either

@@ -1,5 +1,7 @@
 # 410: A host that listed one coordinator twice broke every attempt
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The host connected again every 20 ms, and the job agreed no further step.

@@ -1,5 +1,7 @@
 # Hosts took the state away during a move to a store
 
+Status: fixed.
+
 **Found by** an independent review of the fix of [4009](4009-kept-steps-leave-during-a-move.md).
 
 **How it showed.** A job's first store took the commit records, but no piece. All hosts got a notice, and the coordinator was lost. No host printed `keep this disk`, although the whole state was only on their disks. The move's command had not succeeded.

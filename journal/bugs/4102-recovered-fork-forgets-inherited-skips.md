@@ -1,5 +1,7 @@
 # A recovered fork forgets inherited skips
 
+Status: fixed.
+
 **Found by** an independent review of the fix of 4011.
 
 **How it showed.** A fork of a fork lost every snapshot, and `instep recover` took it back to the beginning. It then trained on the samples that the first fork had skipped.

@@ -1,5 +1,7 @@
 # A stopped new job was called finished
 
+Status: fixed.
+
 **Found by** an independent review of the fix of 4003.
 
 **How it showed.** After `instep stop` of a job without a first snapshot, each worker warned that the job had finished, and that the hosts with its state had left.

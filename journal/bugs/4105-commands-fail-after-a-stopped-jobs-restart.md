@@ -1,5 +1,7 @@
 # Commands fail after a stopped job's restart
 
+Status: open.
+
 **Found by** an independent review of the fix of [4008](4008-restarts-of-the-leader-lift-a-stop.md), which caused it.
 
 **How it showed.** After all coordinators of a stopped job on etcd were restarted, `instep resize`, `stop`, `export --join` and `fork --join` failed with "no leader answered".

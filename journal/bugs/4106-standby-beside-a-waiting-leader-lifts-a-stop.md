@@ -1,5 +1,7 @@
 # A standby beside a waiting leader lifted a stop
 
+Status: fixed.
+
 **Found by** an independent review of the fixes of 3001 and 4008.
 
 **How it showed.** A stopped job's only coordinator waited for hosts, or for a store that was down. A second one started, took the office after 10 s, and lifted the stop.

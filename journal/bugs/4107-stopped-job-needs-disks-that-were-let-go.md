@@ -1,5 +1,7 @@
 # A stopped job needs disks that it has let go
 
+Status: open.
+
 **Status:** open. No step is lost, and no fix was tried.
 
 - **Found by** an independent review of the operator's commands. 0.2.0 has it too.

@@ -1,5 +1,7 @@
 # 411: `status` and `export` believed a deposed leader
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A leader that was cut off from etcd went on answering. The status was then often of an old step, and

@@ -1,5 +1,7 @@
 # A tuple in place of an equal list broke the log
 
+Status: open.
+
 - **Found by** an independent review of the PyTorch adapter's newest fixes.
 - **How it showed.** After one kill, no replay gave the saved hash.
 - **Cause.** The digest that decided what a step logs did not cover a container's class. The hash does.

@@ -1,5 +1,7 @@
 # A skipped step left NaN in extra state
 
+Status: open.
+
 - **Found by** an independent review of the PyTorch adapter's newest fixes.
 - **How it showed.** A running mean became NaN, and every later step was skipped.
 - **Cause.** Only buffers had a rule for what has overflowed.

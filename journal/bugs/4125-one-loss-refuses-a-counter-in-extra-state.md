@@ -1,5 +1,7 @@
 # One lost worker had a counter in extra state refused
 
+Status: open.
+
 - **Found by** an independent review of the PyTorch adapter's newest fixes.
 - **How it showed.** Under DiLoCo, all survivors were told that their values differ.
 - **Cause.** They had taken unequal numbers of local steps.

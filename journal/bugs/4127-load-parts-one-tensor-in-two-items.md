@@ -1,5 +1,7 @@
 # A load parted one tensor in two items of extra state
 
+Status: open.
+
 - **Found by** an independent review of the PyTorch adapter's newest fixes.
 - **How it showed.** Under DiLoCo, a resumed job had other weights, or could not load its snapshot.
 - **Cause.** The sharing was lost between the worker's model and the outer copy.

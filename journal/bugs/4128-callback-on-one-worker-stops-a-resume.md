@@ -1,5 +1,7 @@
 # A callback on one worker stopped a resume
 
+Status: fixed.
+
 - **Found by** an independent review of the newest fixes to the trainers.
 - **How it showed.** Under Lightning, only one of two workers had a callback that prints in `on_train_batch_end`, and the model had a buffer. Every resume got `MismatchError` for "trainer/buffers". 0.2.0 went on.
 - **Cause.** Each worker decided by its own callbacks whether to begin the collective of [3507](3507-joiner-misses-a-hooks-update.md).

@@ -1,5 +1,7 @@
 # `on_apply` was refused for reading the model's options
 
+Status: fixed.
+
 - **Found by** an independent review of the PyTorch adapter's newest fixes.
 - **How it showed.** Under DiLoCo, step 1 was said to have put the dict into the state.
 - **Cause.** The worker's model kept the program's dict, and handed it to the outer copy.

@@ -1,5 +1,7 @@
 # An iterator in a module with extra state crashed a step
 
+Status: open.
+
 - **Found by** an independent review of the PyTorch adapter's newest fixes.
 - **How it showed.** Step 1 raised `NotImplementedError` or `RecursionError`.
 - **Cause.** The job copied every attribute that the loop had replaced, and `copy.copy` rejects some.

@@ -1,5 +1,7 @@
 # A permuted tensor in extra state broke the log
 
+Status: open.
+
 - **Found by** an independent review of the PyTorch adapter's newest fixes.
 - **How it showed.** After one kill, no replay gave the saved hash.
 - **Cause.** The log had the tensor's values without its strides.

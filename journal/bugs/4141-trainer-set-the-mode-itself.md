@@ -1,5 +1,7 @@
 # The Trainer read and set the model's mode itself
 
+Status: fixed.
+
 - **Found by** an independent review of the newest fixes to the trainers.
 - **How it showed.** A `compute_loss` that calls `eval()` ended the job with 3 in step 2 (4141). A `training_step` that never calls `train()` got dropout in step 1, and was then refused (4142). 0.2.0 ran both.
 - **Cause.** The fix of 3910 read `model.training` in each step, and called `train()` if it was false.

@@ -1,5 +1,7 @@
 # A fork's subfolder turned a link into a folder
 
+Status: fixed.
+
 - **Found by** an independent review of the newest fixes to the trainers.
 - **How it showed.** A Trainer's callback keeps a link `latest` to the newest checkpoint. In a fork in the old folder, it failed at every first save with `IsADirectoryError`.
 - **Cause.** The fix of 3702 made an empty folder for whatever `is_dir`.

@@ -1,5 +1,7 @@
 # 501: A restart hid the error for a loop that changed the state
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A loop lowered the learning rate after `advance`, and got its `UsageError`. The worker was restarted, trained

@@ -1,5 +1,7 @@
 # 502: A new job overwrote the checkpoint that `LOCAL_RANK` 0 had read
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Only the worker with `LOCAL_RANK` 0 read the pretrained weights, as is usual under DDP. The job trained from

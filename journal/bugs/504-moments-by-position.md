@@ -1,5 +1,7 @@
 # 504: One parameter got another's moments
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A script made its parameter groups from sets, whose order differs in each process. After a restart each layer had the

@@ -1,5 +1,7 @@
 # 505: A scheduler that `join` was not given began again after a restart
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A scheduler for epochs was stepped in `on_apply`, as the adapter's own hint advised. After a restart it was at its first

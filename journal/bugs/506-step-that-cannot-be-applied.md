@@ -1,5 +1,7 @@
 # 506: The adapter raised an error in a committed step
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A job with `samples=` lost a worker for a while, and so took more steps than its `OneCycleLR` had. Every worker died in

@@ -1,5 +1,7 @@
 # 507: The first evaluation with `torch_ema` was an error
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `with average.average_parameters():` ended every worker with a `UsageError`, although docs/pytorch.md names that package.

@@ -1,5 +1,7 @@
 # 509: A GAN that froze only its generator was never refused
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The generator's loss also trained the discriminator in every second step, and the run exited with 0.

@@ -1,5 +1,7 @@
 # 510: A skipped step dropped a mask that the loop had set in it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The `GradScaler` overflowed in the step in which the loop set a mask, and the job trained without the mask for good.

@@ -1,5 +1,7 @@
 # 511: Two sound loops got a `UsageError`
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** One evaluated other weights after a loop that had ended by `break`, and put the same bits back. The other divided its

@@ -1,5 +1,7 @@
 # 512: `wire_dtype` dropped the imaginary part of a gradient
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A model with complex parameters never trained their imaginary parts, and the run exited with 0.

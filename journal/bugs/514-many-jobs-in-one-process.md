@@ -1,5 +1,7 @@
 # 514: The 127th `join` of a process found no addresses
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A sweep of small jobs in one process ended with a `HostError` that blamed `ulimit -v`.

@@ -1,5 +1,7 @@
 # 601: Another user of the machine could operate a job that had no token
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A second user exported the model, stopped the job, and made the leader send a private file to a

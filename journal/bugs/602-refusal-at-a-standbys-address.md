@@ -1,5 +1,7 @@
 # 602: A refusal at one address ended every new host and every command
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A standby with a wrong flag, or a stranger at its address, refused sooner than the leader could

@@ -1,5 +1,7 @@
 # 603: A stranger's TLS handshakes slowed the job
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** About a thousand unfinished handshakes a second took the job to a quarter of its pace, or got a host

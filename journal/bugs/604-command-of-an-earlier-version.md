@@ -1,5 +1,7 @@
 # 604: An earlier build's `instep timeline` stopped the job
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A running leader read the `instep timeline` of an earlier build as `instep stop`.

@@ -1,5 +1,7 @@
 # 605: Every user could read a job's temporary directory
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Without `--dir`, or in a program started by itself, a second user of the machine could export the model from

@@ -1,5 +1,7 @@
 # 606: Another user could fill the log through the workers' socket
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A second user who connected again and again made the agent write some 75,000 lines a second.

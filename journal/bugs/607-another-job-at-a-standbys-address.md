@@ -1,5 +1,7 @@
 # 607: A command or a host with two jobs' addresses acted on both
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `instep stop` stopped both jobs. New hosts joined whichever leader was first, and made the other step

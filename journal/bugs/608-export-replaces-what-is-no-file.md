@@ -1,5 +1,7 @@
 # 608: `instep export` replaced a link or a pipe by a file
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The link's target kept the old model, a pipe's reader got nothing, and the command exited with 0.

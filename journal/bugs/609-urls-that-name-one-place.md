@@ -1,5 +1,7 @@
 # 609: `run#1` and `run#2` were one store
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A second run with the store `file://.../run#2` took over the store of a first with `run#1`, and went on from

@@ -1,5 +1,7 @@
 # 610: A move to the same store under another name was reported as done
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `instep store` was given a symbolic link to the job's own store, and exited with 0. Deleting the old place then

@@ -1,5 +1,7 @@
 # 611, second case: An empty or unknown `INSTEP_LOG` turned even errors off
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `instep run` with a failing worker exited with 1 and printed nothing. An independent review of `17b4704` found it.

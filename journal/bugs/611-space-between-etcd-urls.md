@@ -1,5 +1,7 @@
 # 611, case 1: An etcd URL after a space was never used
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With `--etcd "A, B"` the job stopped when A went, and nothing said that B was unusable.

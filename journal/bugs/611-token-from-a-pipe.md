@@ -1,5 +1,7 @@
 # 611, case 3: A token from a pipe was read twice
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With a pipe as `--token-file`, `instep stop` stopped the job and then failed with "the token is

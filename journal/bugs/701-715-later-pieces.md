@@ -1,5 +1,7 @@
 # 701, 715: A sign of later steps was forgotten, and a stranger's pieces passed for one
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Without a store, a ledger was restored, and the host that had committed later steps had lost its commit record.

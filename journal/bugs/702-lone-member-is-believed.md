@@ -1,5 +1,7 @@
 # 702: A lone member that had drifted was believed
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** One member's `apply` went wrong once, and the step's other members were preempted. Its wrong hash was saved, and it ended as `"finished"`. Under

@@ -1,5 +1,7 @@
 # 703, 711: After a `break`, a snapshot was saved on trust or not at all
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Six loops changed a few elements for an evaluation and left by `break`, and five hosts were killed. The sixth's state was saved with a warning,

@@ -1,5 +1,7 @@
 # 705, 709, 712: A job had no end but `until`, and the end of any loop counted as one
 
+Status: limit.
+
 **Status:** fixed, but for the waits named under **Left**.
 
 **How it showed.** After an early stop by `break`, a spare below `--min-workers` and a host that had been paused waited for their whole `timeout` (705). So did a host

@@ -1,5 +1,7 @@
 # 706: The last snapshot waited without end for a spare that was cut off
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Without a store, a spare was cut off while it copied the job's last snapshot. The member's loop ended only at its `timeout`.

@@ -1,5 +1,7 @@
 # 707: A full store had no room for the next fence
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Two blackouts each left an unfinished snapshot, and those filled a bucket to its last byte. The next leader

@@ -1,5 +1,7 @@
 # 713: A fence that gave only errors kept every new host from writing
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Every read of the commit record that began the term failed. Once the hosts had been replaced one by one, the

@@ -1,5 +1,7 @@
 # 801: A member that waited in `commit` was removed as late
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Beside members that used `advance`, and with a slow store, it cost 11 epochs in 45 s.

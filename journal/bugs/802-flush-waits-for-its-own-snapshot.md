@@ -1,5 +1,7 @@
 # 802: A flush waited for a snapshot that waited for the flush
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The store lost its snapshot while two workers were in `flush`. One had drifted, or both had an element borrowed. The job stood still until their

@@ -1,5 +1,7 @@
 # 901: A wrong clock stopped a job whose store was a bucket
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With a clock 20 minutes behind, S3 refused every request. With 10 minutes, the client kept a role's expired keys for five

@@ -1,5 +1,7 @@
 # 902: `drill` and `check` gave wrong exit codes
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Both exited with 101 if their reader had gone. A drill on the store of an earlier one reported false

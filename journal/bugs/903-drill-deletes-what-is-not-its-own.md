@@ -1,5 +1,7 @@
 # 903: A drill replaced the user's files, or deleted another drill's disks
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A `workload.toml` and a `report.json` in `--out` were replaced. A second drill with the same `--data`

@@ -1,5 +1,7 @@
 # A PyTorch worker that kept its iterator aborted at its exit
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** After the `UsageError` of scenario 509, the worker died of SIGABRT in PyTorch's `THPVariable_clear`. So did a sound program that left its loop by `break` while a global, such as a progress

@@ -1,5 +1,7 @@
 # Accelerate's scheduler moved on in skipped steps
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** With a loss scaler, the rate and the weights differed from those of the stock loop.
 - **Cause.** `join` steps the scheduler inside Accelerate's wrapper, which would have held it when the scaler skips a step.

@@ -1,5 +1,7 @@
 # A store that a job adopted was not tested for conditional puts
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** By reading, and then in the simulator. A coordinator with an empty ledger goes on with whatever job its store

@@ -1,5 +1,7 @@
 # A host advertised an address on which it did not listen
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Two hosts with an IPv6 address in `--advertise` never took a step. A host with the documented `--listen 0.0.0.0:7100` and coordinators on IPv6 started without a word, although no

@@ -1,5 +1,7 @@
 # An agreed step is given up although a new host has it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In a sweep, and then in a script. A new host replays a step that is agreed and not committed. The leader and every member's host then restart, and the new host needs half a second to reach the next leader.

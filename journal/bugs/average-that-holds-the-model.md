@@ -1,5 +1,7 @@
 # An average that holds the model was refused if that had BatchNorm
 
+Status: fixed.
+
 - **Found by** an independent review of the PyTorch adapter.
 - **How it showed.** With the `EMA` of `ema_pytorch` in `extra_state`, the first step failed: "extra/ema/online_model.1.running_mean was changed outside commit() or advance()".
 - **Cause.** The part's `state_dict` includes the model's buffers. The state had a shadow of each under the model's name, but the live tensor under the part's.

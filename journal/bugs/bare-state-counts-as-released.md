@@ -1,5 +1,7 @@
 # A new job whose state is no container counted as one of 0.2.0
 
+Status: fixed.
+
 - **Found by** a reading of the fix of [1812](1812-packing-loses-short-files.md).
 - **How it showed.** If `state_dict` returned one array, number or string, a batched `map` lost the ends of short files, with only a warning.
 - **Cause.** Only the node of a dict, list or tuple recorded the layout, so `Structure` took every other state for an old one.

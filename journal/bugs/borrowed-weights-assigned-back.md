@@ -1,5 +1,7 @@
 # A loop that put borrowed weights back by assignment was refused
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review found it. The usual code for adversarial training (FGM, AWP) keeps `backup = weight.data.clone()`, perturbs `weight.data` in place, and restores it with `weight.data = backup`.

@@ -1,5 +1,7 @@
 # A `break` from a sampler's steps went unnoticed under a progress bar
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review found it. A program kept `sampler.steps(loader)` in a variable, as `bar = tqdm(...)` does, left the loop by `break`, and went on with long work inside `with`.

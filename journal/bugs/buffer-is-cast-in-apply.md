@@ -1,5 +1,7 @@
 # A buffer of integers was given fractions, and stayed as it was
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the clients found it. A model registered `torch.tensor(0)` as a buffer, and `on_apply` or an optimizer's hook replaced it by `alpha + 0.0625`.

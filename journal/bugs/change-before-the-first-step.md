@@ -1,5 +1,7 @@
 # A change between `join` and the first step was undone
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Every worker loaded pretrained weights into the state after `join`, and before its loop. The job logged that

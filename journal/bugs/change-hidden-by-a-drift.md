@@ -1,5 +1,7 @@
 # A drift hid a loop's change
 
+Status: open.
+
 **Status:** fixed, but for a needless reload after the last step.
 
 **How it showed.** In a script that we wrote to check [a neighboring bug](drift-taken-for-a-change.md). It takes three things in one step, among eight or more members: one member drifts in `apply`,

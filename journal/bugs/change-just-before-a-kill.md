@@ -1,5 +1,7 @@
 # A change to the state is dropped without an error if every worker is killed just after it
 
+Status: limit.
+
 **Status:** open. No fix is possible.
 
 **How it showed.** An independent review moved the change of [scenario 503](303-503-loop-changes-the-state.md) to the step after which everything is killed. The loop had cleared

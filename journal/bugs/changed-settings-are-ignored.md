@@ -1,5 +1,7 @@
 # A restart with another learning rate or schedule was ignored
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review ended a job at step 20, and ran it on with a tenth of the rate and a cosine of twice the length. The rate rose to 0.0099, and the job exited with 0.

@@ -1,5 +1,7 @@
 # A loop's change after the last step got into the last snapshot
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In a script that we wrote to reach `Proof::tie_with`. Twelve members are cut off and removed just as the last step is agreed. They apply it, and their loops change one block of the state.

@@ -1,5 +1,7 @@
 # A request to check the state refused a step that was then committed
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 601510843 of the full sweep, on `a0becfc` with the fix of `a039e24`. The only member's first loop had ended, and its machine was paused just as the job finished. On waking, the worker

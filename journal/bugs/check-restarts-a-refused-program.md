@@ -1,5 +1,7 @@
 # The check of the promises restarted a refused program, and demanded steps
 
+Status: fixed.
+
 **Status:** not a bug.
 
 **How it showed.** With the seed 20270109 on `a3908e1`, the job `loop_changes_state` broke B3, B8, B17, B19 and D85. Every loop changed the state after step 40 and got its `UsageError`. Everything was

@@ -1,5 +1,7 @@
 # A loop clipped each worker's own gradient without the promised error
 
+Status: fixed.
+
 **Status:** fixed. A loop that assigns `.grad` needs `local_edits=True`, so the clipping functions are no longer wrapped (`test_clipping_assigned_gradients_by_hand_is_an_error`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 

@@ -1,5 +1,7 @@
 # After a restart on sound disks, commits waited for a whole new snapshot
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** After `kill -9` of a job without a store, `status` said that "part of the log has no reachable copy", although the

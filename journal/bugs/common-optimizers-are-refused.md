@@ -1,5 +1,7 @@
 # Common forms of Muon, Shampoo and Sophia were refused
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review ran optimizers as projects copy them, and compared the job with a plain loop.

@@ -1,5 +1,7 @@
 # A load parted a constant of the program from the state, or wrote into it
 
+Status: fixed.
+
 **Status:** fixed. A step that stores a constant is refused, and must store a copy.
 
 **How it showed.** `apply` appended one array of zeros, a constant of the program, to a list in each step. After a snapshot and a kill, no worker got the saved hashes, and each was given up with `StateMismatch`.

@@ -1,5 +1,7 @@
 # A new leader missed that a result was contested
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In three scripts of an independent review. In each, a store had lost part of the log, a sole survivor was believed, and a [returning member had another hash](drift-that-nobody-else-has-hashed.md).

@@ -1,5 +1,7 @@
 # An optimizer's deep copies of the parameters were not saved
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the clients found it. A hand-written Lookahead kept its slow weights as `copy.deepcopy(params)`. A resumed job went on from the first slow weights, without an error.

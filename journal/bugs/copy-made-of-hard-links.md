@@ -1,5 +1,7 @@
 # A run destroyed any copy of its directory that was made of hard links
 
+Status: fixed.
+
 **Found by** an independent tester, as a lead.
 
 **How it showed.** After `cp -al run copy`, a run in either directory left the other with no state that could be exported or resumed. So an experiment in the copy lost the original's committed steps.

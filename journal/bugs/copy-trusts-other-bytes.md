@@ -1,5 +1,7 @@
 # A host said that it had copied a piece although its disk had other bytes for it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review found it by reading, and showed it on a disk writer alone. It was not seen in a whole job.

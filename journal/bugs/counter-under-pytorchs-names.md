@@ -1,5 +1,7 @@
 # An optimizer's counter was not saved if its name began like one of PyTorch's
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the clients found it. A hand-written optimizer counted its warm-up in `self._optimizer_steps`, or in `self.defaults`. A resumed job began the warm-up again, without an error.

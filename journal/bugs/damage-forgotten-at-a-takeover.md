@@ -1,5 +1,7 @@
 # Known damage in the store was forgotten at a takeover
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In an independent review, one bit of a slice rotted. The leader found it, stopped committing, and was killed before the repair. The standby committed on, and `instep status` vouched for the store.

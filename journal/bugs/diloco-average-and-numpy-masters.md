@@ -1,5 +1,7 @@
 # DiLoCo missed a loop's average, and master weights in NumPy
 
+Status: fixed.
+
 - **Found by** an independent review of DiLoCo.
 - **How it showed.** An average of the weights that the loop kept began again at a restart, without an error. An inner optimizer with master weights in NumPy undid each of the job's steps.
 - **Cause.** The search for averages compared tensors only with the outer copy of the model. The search for master weights saw only tensors.

@@ -1,5 +1,7 @@
 # A directory store deleted more slowly than a large job wrote
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** At [the real size](../real-size.md), a store with 86 GB stayed between 64 and 80 GB full, although the job needed about 40. Every step waited for room, and took 35 s in place of 6.

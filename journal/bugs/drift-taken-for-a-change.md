@@ -1,5 +1,7 @@
 # A sole survivor can't tell a drift from a change by its loop
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Two mistakes, each of which needs the loss of every member that has hashed some part of a result.

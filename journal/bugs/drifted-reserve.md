@@ -1,5 +1,7 @@
 # A reserve of a drifted state became the job's state
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review of [the reserve of a removed member](removed-member-saves-no-reserve.md) let a worker drift in a step, and cut its host off before it heard of the other members' hash.

@@ -1,5 +1,7 @@
 # A drill reported a hang if the machine's clock was set during it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In one run of `make test`, the machine's clock jumped ahead by 25 s, and two tests of `tests/test_drill.py` failed at that moment. One drill reported

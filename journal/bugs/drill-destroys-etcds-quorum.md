@@ -1,5 +1,7 @@
 # A drill destroyed etcd's quorum
 
+Status: fixed.
+
 **Status:** fixed, in the drill. No step was lost.
 
 **How it showed.** `test_faults_on_control_machines` failed in two of five runs of CI: nothing was committed for 50 s. All three coordinators said that etcd was unavailable, and etcd never elected a leader again.

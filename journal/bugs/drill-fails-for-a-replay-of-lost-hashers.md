@@ -1,5 +1,7 @@
 # A healthy member replayed for lost hashers, and the drill failed the run
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `instep drill workloads/waves.toml --seed 9102`, on a loaded machine, ended with "h47w0 had to reload under no fault". Three quarters of the hosts had vanished before they reported their hashes.

@@ -1,5 +1,7 @@
 # A drill missed removals, and took Ctrl-C for a broken promise
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `healthy_removed` was 0 in a run that had removed 85 healthy hosts. Ctrl-C during the final resume gave "the job did not resume from its store alone".

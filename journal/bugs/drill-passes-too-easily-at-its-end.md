@@ -1,5 +1,7 @@
 # A drill said "passed" although its job hung or a process fell over at the end
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A job stopped committing a second before the schedule's end. The drill was sent SIGTERM while it waited for the next commit, as by a CI job's time limit, and it printed "passed" and exited with 0.

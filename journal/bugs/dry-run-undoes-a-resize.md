@@ -1,5 +1,7 @@
 # A dry run of `instep recover --dir` undid a resize
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the operator's tools started a job on one machine with `--max-workers 3`, resized it to 1 and killed it. After `instep recover --dir`,

@@ -1,5 +1,7 @@
 # A dry run of `instep store` said that the data in an emptied bucket could be reached
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the operator's tools deleted a job's prefix in a bucket, and lost its hosts. `instep status` said `MISSING`, but `instep store --dry-run`

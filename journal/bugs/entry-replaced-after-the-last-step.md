@@ -1,5 +1,7 @@
 # A worker finishes with an entry that its loop has replaced after the last step
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review moved the change of [scenario 303](303-503-loop-changes-the-state.md) to the last step. After that step the loop halved a number in the

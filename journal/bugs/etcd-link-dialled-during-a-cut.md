@@ -1,5 +1,7 @@
 # A link to etcd stayed dead for 20 s after a cut had healed
 
+Status: fixed.
+
 **How it showed.** On an overloaded machine, `calls_go_round_a_silent_link_and_use_it_again_once_healed` waited 20.08 s for a call, where it allows 3 s.
 
 **Cause.** A silent connection is replaced after a second. If the cut lasted longer than that, the replacement was dialled into the cut, and a connection that has never answered is given 20 s, for slow lookups.

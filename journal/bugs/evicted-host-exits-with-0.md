@@ -1,5 +1,7 @@
 # An evicted host exited as if its job had finished
 
+Status: fixed.
+
 **Found by** an independent tester, as a lead.
 
 **How it showed.** After `instep evict`, a host exited with 0, even if its disk had the job's last copy. Kubernetes replaces no pod of the recipe's Job once one has exited so. That part is from its rules, and no pod was run.

@@ -1,5 +1,7 @@
 # An evicted host stayed in the job, if one of its workers was still starting
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the operator's tools found it, with no fault. One of a host's workers was importing its libraries, or was being restarted, when `instep evict HOST` was given.

@@ -1,5 +1,7 @@
 # An evicted member that had drifted in the last step ended as "finished"
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A member drifts in the job's last step, and the others are lost before they hash the result. While it waits for a second hash, an operator evicts its host. Its loop then ended as `"finished"`

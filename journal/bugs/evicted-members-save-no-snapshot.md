@@ -1,5 +1,7 @@
 # The last members saved no snapshot when they were evicted
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Two independent testers found it on real processes, on `a744dcd5` and `7f509a9f`. An operator evicted the three members' hosts of a job without a store, while their replacements' programs were starting.

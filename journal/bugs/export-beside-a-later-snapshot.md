@@ -1,5 +1,7 @@
 # An export said nothing of a later snapshot whose records were lost
 
+Status: fixed.
+
 **Found by** an independent tester, as a lead.
 
 **How it showed.** Under `--save snapshots`, a store's records went back to step 20, while it still had the snapshot of step 70. `instep export --store` wrote step 20, with no warning.

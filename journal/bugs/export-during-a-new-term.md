@@ -1,5 +1,7 @@
 # `instep export --join` said that a job had no committed state
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An export during `instep store` failed with "the job has no committed state yet", although the job had committed many steps. A change of leader does the same.

@@ -1,5 +1,7 @@
 # `instep export` ran out of descriptors
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With many directories, the export failed with "Too many open files" under a shell's soft limit.

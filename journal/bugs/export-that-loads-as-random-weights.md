@@ -1,5 +1,7 @@
 # An exported `model.safetensors` gave `from_pretrained` random weights
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review exported a GPT-2 job as the README did. `from_pretrained` found none of its names in the file, and initialized every weight anew. Version 4 of transformers refused the file.

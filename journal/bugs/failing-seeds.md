@@ -1,5 +1,7 @@
 # Five seeds of the sweeps failed
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review found them in the sweeps of `005b9ed6` ([sweeps.md](../sweeps.md)). Each takes 5 to 28 faults, and gives this run only up to `759261fb`.

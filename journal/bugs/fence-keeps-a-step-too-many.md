@@ -1,5 +1,7 @@
 # The fence after an accepted loss kept a step too many
 
+Status: fixed.
+
 **Found by** the simulator, in seed 1312006635 (`--always kept`).
 
 **How it showed.** A job with `--keep-last 1` gave step 17 up, and its fence listed the kept steps 14 and 15. No step was lost.

@@ -1,5 +1,7 @@
 # `instep.data` misread some files in silence
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review gave `from_tokens` a compressed file, an `.npz`, and a NumPy array in a file named `.bin`. Headers and compressed bytes were trained on as tokens. `from_parquet` with a misspelt column gave empty rows.

@@ -1,5 +1,7 @@
 # A finished job saved no snapshot in its new store
 
+Status: open.
+
 **Status:** fixed.
 
 **How it showed.** A finished job without a store was given one with `instep store`, and its hosts were started again. Their workers loaded the state and left. The command waited for "running members" until its `--timeout`,

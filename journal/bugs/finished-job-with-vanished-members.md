@@ -1,5 +1,7 @@
 # `status` never called a job finished if its other members vanished as it ended
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Once, three of four hosts of a job without a store were lost at its last step. The last snapshot was saved, and the job was never shown as finished. The logs of that run are gone.

@@ -1,5 +1,7 @@
 # A loop that ends one step short of a killed job finishes without a snapshot
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review varied [scenario 110](110-finished-short-of-the-committed-steps.md) to call `commit`. A job was killed

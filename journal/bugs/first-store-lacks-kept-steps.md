@@ -1,5 +1,7 @@
 # `instep store` succeeded before a first store had the kept steps
 
+Status: fixed.
+
 **Fixed.** [An independent review](../runs/tested-kept-steps.md) found it.
 
 **Symptom.** An operator who gave up the disks as soon as the command returned lost kept steps. The log had a warning for each.

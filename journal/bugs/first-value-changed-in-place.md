@@ -1,5 +1,7 @@
 # A resumed job went on from a first value that `apply` changes in place
 
+Status: fixed.
+
 **Status:** fixed. The program is refused before any load, and a work buffer is declared with `local=`.
 
 **How it showed.** An independent review found it. The state began as `{"momentum": m}`. In each step `apply` changed `m` in place and stored `m.copy()` in that entry.

@@ -1,5 +1,7 @@
 # A fleet had no store unless it was given one
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review of `759261fb` pointed it out. `instep coordinator` and `instep init` created a job that was only on its hosts' disks, and said nothing.

@@ -1,5 +1,7 @@
 # A floating-point sum that fits its type could overflow midway
 
+Status: fixed.
+
 **Status:** fixed. It took three or more members, and terms of both signs whose magnitudes add up to more than the type's greatest number.
 
 **How it showed.** An independent review varied [scenario 344](344-mean-of-large-floats.md) over types, operations and 1 to 9 members. Every mean and every integer sum

@@ -1,5 +1,7 @@
 # A fork in the old job's folder overwrote and deleted its checkpoints
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** A fork runs the old job's script, with the same `dirpath` or `output_dir`. Under Lightning it wrote over last.ckpt and best.ckpt, and rotated the old job's best files away. The Trainer did both to its `checkpoint-N`.
 - **Cause.** The fork took over the callback's state, which names those files as its own. The Trainer takes every checkpoint in a folder for its own.

@@ -1,5 +1,7 @@
 # A fork was written into another job's folder
 
+Status: fixed.
+
 **Found by** an independent tester, as a lead.
 
 **How it showed.** `instep fork --dir` accepted a job's `file://` store, and `--store` its directory. Both jobs were whole, but deleting the old one would have taken the fork along.

@@ -1,5 +1,7 @@
 # A full store that was down for a few seconds was given up
 
+Status: fixed.
+
 **Status:** fixed. An independent review read the first fix, and found no store that is gone and could no longer be given up. It suspected that a leader that is
 still starting, which counts the failures of its fence instead, kept the bug. A script confirmed that.
 

@@ -1,5 +1,7 @@
 # On one machine, workers waited a minute for one that was waiting for their snapshot
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `--faults StoreDamage,SecondLedger,ChangeStore --trace 504204145`, just after `05eda2c`. Some workers end a step with `advance` and one with `commit`. The store, which was changed a moment ago,

@@ -1,5 +1,7 @@
 # A leader that was cut off from the store during a listing never handed over
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the check of the promises (`--seed 4 --only wide` on 17b4704), no step was committed for 60 s although two standbys

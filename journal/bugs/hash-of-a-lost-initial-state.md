@@ -1,5 +1,7 @@
 # A job that had lost its initial state rejected every new one
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An accepted loss takes the job back to step 0. That snapshot is then lost too, and a second `instep recover --accept-data-loss` makes the job begin anew.

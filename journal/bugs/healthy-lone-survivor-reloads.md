@@ -1,5 +1,7 @@
 # A healthy survivor reloads if the other members are lost before they have hashed a step's result
 
+Status: limit.
+
 **Status:** partly fixed. Where no other worker comes in time, [D7 yields to D16](../../verification/promises/PROMISES.md#d7-yields-to-d16). That costs time, and never a right answer. It is the price of [the fix for a survivor's drift](drift-that-nobody-else-has-hashed.md).
 
 **How it showed.** D7 says that losing a worker or a host makes no healthy survivor reload. If one of two workers was killed between its vote for a step and its hash of that step's result, the other

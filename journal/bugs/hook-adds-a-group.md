@@ -1,5 +1,7 @@
 # A hook could give the optimizer more parameters without an error
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the clients found it. An optimizer's hook called `add_param_group`. The new gradients were never averaged or cleared, so the model was wrong.

@@ -1,5 +1,7 @@
 # A hook that gave one buffer another's tensor left the new value in both
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the clients found it. An optimizer's hook ran `previous, current = current, new` on two buffers. Both ended with the new value, without an error.

@@ -1,5 +1,7 @@
 # A repeated hook that set a buffer to `None` raised a `TypeError`
 
+Status: fixed.
+
 - **Found by** an independent reading of the trainers.
 - **How it showed.** A process that enters an epoch again repeats its first hooks, and then puts the buffers back. That failed if a hook had emptied one.
 - **Cause.** `HookChanges.keeping_buffers` compared `None` with the saved tensor.

@@ -1,5 +1,7 @@
 # A host exited if it started while every sync failed
 
+Status: fixed.
+
 **Found by** an independent tester, as a lead.
 
 **How it showed.** The host exited with 1, so its pieces were out of reach, and it did not go on when the disk had recovered.

@@ -1,5 +1,7 @@
 # A leaving host was held for a handover that could not happen
 
+Status: fixed.
+
 **How it showed.** Seed 7255 of the full sweep. A job without a store had finished, and faults then destroyed every copy of one slice. A host with a notice had the last copy of another slice, and had not left 24 s later.
 
 **Cause.** No copies are ordered while a piece is missing. But restarted hosts kept trying to load the state, their leases counted as progress, and so the host would have stayed for ten minutes.

@@ -1,5 +1,7 @@
 # A host with notice stayed another 10 s for each new leader
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `--everyday --always reckless --trace 503010776`, just after `05eda2c`. The only member has vanished and the store has lost objects, so no host can be spared. Two hosts with notice

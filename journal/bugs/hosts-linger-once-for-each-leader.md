@@ -1,5 +1,7 @@
 # Hosts lingered for a damaged store once for each leader
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 3002806 of `--always kept` exited late, and no longer failed by the time it was listed. An aimed sweep, `--always ending --faults UnreadableObject,PausedRestore,SecondLedger`, had the same symptom in 1022001355 and 1022001826.

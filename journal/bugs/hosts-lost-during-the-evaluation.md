@@ -1,5 +1,7 @@
 # Without a store, hosts that were lost after the loop took the model along
 
+Status: fixed.
+
 **Status:** fixed. See the last fix, at the end.
 
 **How it showed.** An independent tester of the core let six hosts finish their loop and evaluate for 40 s inside `with`, and destroyed five of them, 6 s apart.

@@ -1,5 +1,7 @@
 # An idle member timed out before it could take over
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** Two members have `timeout=30`, and the only one with samples hangs. The idle one gets `Unreachable`.
 - **Cause.** The leader lets idle members take over after 60 s ([1108](1108-idle-members-set-the-limit.md)), whatever their `timeout` is.

@@ -1,5 +1,7 @@
 # After a store was given up, a step was committed on top of a log that no disk had
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The simulator's seed 7169 had a lost step. The store was emptied at step 6, and the operator left it for none. A learner that could not get step 5 saved its state of step 4, and step 7 was then committed. Only two workers' memory could give it back.

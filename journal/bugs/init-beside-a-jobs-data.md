@@ -1,5 +1,7 @@
 # A job was created in a store that had lost another job's commit records and not its data
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A store lost its folder of commit records, as by a partial deletion, while the job's ledger and hosts were elsewhere. `instep init`, or `instep run` on a new machine, then created

@@ -1,5 +1,7 @@
 # `instep init` was refused for ever because of a store that the coordinator didn't have
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 1005031374 of `--always frozen-states`, on `b5858eb8`. A coordinator without a store and without a job is given `instep store URL --accept-data-loss`, and refuses it.

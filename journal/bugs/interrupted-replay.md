@@ -1,5 +1,7 @@
 # One Ctrl-C during a replay made `instep recover` offer to give up sound steps
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Two workers of a resumed job were replaying the same step when Ctrl-C came, or a SIGTERM whose handler raised. `instep status` then said that no worker could replay the log,

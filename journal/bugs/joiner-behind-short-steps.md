@@ -1,5 +1,7 @@
 # Without a log, a joiner asked too late for a lost shard
 
+Status: fixed.
+
 **Fixed.** The job itself went on.
 
 **Symptom.** In `--always kept,snapshots --trace 1004031718`, a host loaded a frozen state nine times and was never admitted. That run has steps of 3 ms, and drops a quarter of the shards that are passed on to listeners.

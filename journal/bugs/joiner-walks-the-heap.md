@@ -1,5 +1,7 @@
 # Each PyTorch joiner stalled the job for 16 steps
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review ran a small Llama with 300 ms of compute, and added a host every 12 s. The job kept a third of its calm pace.

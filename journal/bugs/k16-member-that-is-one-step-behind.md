@@ -1,5 +1,7 @@
 # K16: A member that could never get the last step kept the job from repairing its log
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With `--copies 1`, a spare is admitted one step behind, that step's only copy is lost, and the job falls below `--min-workers`.

@@ -1,5 +1,7 @@
 # K19: A sample that makes every worker give its step up doesn't end the job
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the simulator, whichever of 12 workers is dealt one sample gives its step up. Two minutes later the job had committed some 30 further steps without that sample,

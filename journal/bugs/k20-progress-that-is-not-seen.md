@@ -1,5 +1,7 @@
 # K20: Progress that can't be seen is taken for none
 
+Status: limit.
+
 **Status:** partly fixed. A worker's `timeout` still runs during a single write whose bytes can't be seen to move.
 
 **How it showed.** By reading, and then in unit tests. An upload through an HTTP proxy, or a read of the host's own disk, that needed over 160 s was given up and begun again for ever.

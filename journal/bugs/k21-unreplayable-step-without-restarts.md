@@ -1,5 +1,7 @@
 # K21: `instep recover` offers a step on which `apply` raises, if workers are not restarted
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `apply` raises on a committed step. A host with one worker and `--restarts 0` is run three times and fails each time. `instep recover` still says that the job would go on after that step.

@@ -1,5 +1,7 @@
 # K25: A snapshot that had been deleted took the place of a sound one
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The store loses the record of a new snapshot, which only the ledger has. A leader on another ledger fences the store, and deletes that snapshot's slices to

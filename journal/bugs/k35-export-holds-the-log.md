@@ -1,5 +1,7 @@
 # K35: Without a store, an export fails if the job logs six times the state while it reads
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** By reading. With 5.26 GB a step, 15.8 GB of state and three steps a second, the hold of `instep export --join` ends after a few seconds. The export starts again, and

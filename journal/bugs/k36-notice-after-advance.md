@@ -1,5 +1,7 @@
 # K36: A worker with notice waited for its whole timeout after `advance`
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** While nothing could be saved, a worker in `commit` obeyed its notice after 3 s. One that had applied steps with `advance`

@@ -1,5 +1,7 @@
 # A step that is due to be kept is missed
 
+Status: open.
+
 **Found by** the simulator, in 138 of 39,000 seeds. It was known as KP2.
 
 **How it showed.** `--keep-every` promises exactly every Nth step. If all hosts with one unsaved slice of such a step were lost, or silent for 5 s, the job went on without it.

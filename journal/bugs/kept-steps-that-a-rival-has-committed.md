@@ -1,5 +1,7 @@
 # After two ledgers, a job waited for ever for steps that its host had dropped, and named no command
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A sweep of the simulator found it. `instep-sim --faults SecondLedger,StoreBack,AcceptLoss,NewFleet,PauseMachine,Mistake --trace 119594663` fails on `a5b0a7f4`, as it did on `6abd1de`. The job has one host and no store.

@@ -1,5 +1,7 @@
 # The manual's etcd was open to the network
 
+Status: fixed.
+
 **Found by** a review of the project's own records.
 
 **How it showed.** Whoever reached an etcd that was set up by the manual could rewrite the ledger.

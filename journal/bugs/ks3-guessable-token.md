@@ -1,5 +1,7 @@
 # A token that can be guessed is accepted
 
+Status: fixed.
+
 **Found by** a review of the project's own records.
 
 **How it showed.** The live page's key, or a proof that was sent to a reused address, lets an eavesdropper test guesses. Twenty equal letters were a valid token.

@@ -1,5 +1,7 @@
 # `compute()` in `training_step` lacked the other workers' batches
 
+Status: fixed.
+
 - **Found by** the project's own records, where it was a documented limit.
 - **How it showed.** On two workers, a running sum was 4 after a step of 8 samples. Two ranks of DDP get 8.
 - **Cause.** The metrics' states were reduced only with the step.

@@ -1,5 +1,7 @@
 # L11: A step that an absent host has refused is committed
 
+Status: limit.
+
 **Status:** open. No fix keeps the documented recoveries. One was built and run, and it stops the job at an ordinary preemption.
 
 **How it showed.** With a store, all hosts vote for a step. One follows a leader on a copy of the ledger, which fences the store and refuses the step. The store loses that fence, and the

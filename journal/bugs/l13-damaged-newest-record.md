@@ -1,5 +1,7 @@
 # L13: A damaged newest record was passed over although it had receipts
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With a store, a step is committed, and only one host of three hears of it. That host and the leader are lost, the ledger is restored to just

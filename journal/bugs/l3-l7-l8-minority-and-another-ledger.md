@@ -1,5 +1,7 @@
 # L3, L7, L8: Without a store, a restored or copied ledger lets steps be committed twice
 
+Status: limit.
+
 **Status:** open. No fix keeps the documented recoveries. Three were built and run. The last paragraph has a narrower case, which is fixed.
 
 **How it showed.** Each case needs a job without a store, and an operator who restores or copies the ledger. A job with a store is not affected.

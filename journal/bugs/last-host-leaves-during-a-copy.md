@@ -1,5 +1,7 @@
 # The last host left while another was still fetching the only copy of the state from it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The check of the promises, which is an independent review's, found it on `a5b0a7f4` with `--seed 20270119 --only survivor_gets_a_notice`. In a job without a store, the only host with the state got a notice while

@@ -1,5 +1,7 @@
 # The last members left with every copy, although their replacements' hosts were connected
 
+Status: fixed.
+
 **Status:** fixed. The rules that are described first have since been replaced by [one](../last-copies.md). See the end.
 
 **How it showed.** An independent tester of the core found it on `81625775`, on real processes. Three hosts of a job without a store got their notice together. Three new hosts had been connected for 10 s, and their programs were still starting.

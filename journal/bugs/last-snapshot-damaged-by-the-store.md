@@ -1,5 +1,7 @@
 # After a job's end, a damaged snapshot and a lost log were not repaired in the store
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester overwrote the objects of a finished job with as many other bytes, and ran the job again on hosts whose disks were sound. It ended as finished, and `instep export --store` still failed.

@@ -1,5 +1,7 @@
 # Hosts exited with 0 although the store had lost the last snapshot
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester deleted the store's objects while a program evaluated after its loop. The hosts exited with 0, and the export failed. On new hosts the whole job was lost.

@@ -1,5 +1,7 @@
 # A stopped job stayed stopped when it was started again
 
+Status: open.
+
 **Status:** fixed. No step was lost.
 
 **How it showed.** The check of the promises stopped a job on etcd, killed its coordinators, and started everything again. Once, under load, the hosts exited with 0 and said that the job was stopped.

@@ -1,5 +1,7 @@
 # A tensor that `apply` had added was restored on the CPU
 
+Status: fixed.
+
 **Status:** fixed by reading, and **not tried on an accelerator**.
 
 **How it showed.** Only by reading. With the model on an accelerator, a joiner's first `apply` would have mixed devices

@@ -1,5 +1,7 @@
 # The least `--disk` that is accepted fills up
 
+Status: fixed.
+
 **Found by** an independent review of saved data.
 
 **How it showed.** With `--disk 130MB`, a state of 40 MB and steps of 4 MB, three hosts without a store stalled for 3 s every five seconds, and their writes failed.

@@ -1,5 +1,7 @@
 # A worker that has left its loop is asked to check a later step, and is never released
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `instep-sim --everyday --trace 902002502` fails on `ab7adf36` and `377fcc33` with "stuck after step 102, waiting for nothing". The job has no store.

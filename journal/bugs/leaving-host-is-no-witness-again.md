@@ -1,5 +1,7 @@
 # A job waited for a witness that was there
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 1005019601 of `--always frozen-states`. A job without a store committed nothing, and advised `instep recover`, while one of the two hosts that it waited for was connected.

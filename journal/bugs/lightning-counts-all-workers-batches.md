@@ -1,5 +1,7 @@
 # Lightning counted all workers' batches, and DDP counts one rank's
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A script from four ranks validated four times as often, and its `limit_train_batches` trained on a quarter of the data. `batch_idx` and a scheduler's `frequency` were off by the same factor.

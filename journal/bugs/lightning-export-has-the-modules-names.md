@@ -1,5 +1,7 @@
 # A Lightning job's export gave `from_pretrained` random weights
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review exported the example's job. Every name began with `model.`, the attribute of the `LightningModule`, so `from_pretrained` warned and initialized all weights anew.

@@ -1,5 +1,7 @@
 # What Lightning's hooks around a batch logged was one worker's
 
+Status: fixed.
+
 **Status:** fixed. The model was right, but a log or a monitored metric could be wrong.
 
 **How it showed.** `self.log(..., reduce_fx="sum", sync_dist=True)` in `on_train_batch_start` gave 0.5 where the two batches' values added up to 7. An epoch's value also lacked all that came before its writer had joined.

@@ -1,5 +1,7 @@
 # Under Lightning, `torchmetrics` saw one worker's batches
 
+Status: fixed.
+
 **Status:** fixed.
 
 **Cause.** A metric reduces its state over `torch.distributed`, where each worker is alone. A joiner also lacked the beginning of the epoch. `reduce_fx="max"` and `"min"`, and `all_gather`, had the same fault.

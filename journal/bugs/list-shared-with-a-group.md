@@ -1,5 +1,7 @@
 # A list that an optimizer keeps both in a group and in an attribute became two lists
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A hand-written optimizer set `self.history = group["history"] = [...]`, appended by one name and read by the other. The job ended with another model than a plain loop, without a fault and without an error.

@@ -1,5 +1,7 @@
 # The log was two steps longer than the documents say
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In `workloads/heavy.toml`, whose steps are a third of the state, a host's log grew to ten steps. [the manual](../../docs/sizing.md#room)

@@ -1,5 +1,7 @@
 # The log is lost after a healthy survivor has dropped its state in order to replay it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review of [the fix for a survivor's drift](drift-that-nobody-else-has-hashed.md) ran five hosts without a store. Four workers hung before they had hashed a result. The fifth's host read

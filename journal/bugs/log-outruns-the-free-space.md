@@ -1,5 +1,7 @@
 # The log filled a tight disk between two snapshots
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `tests/test_tight_disk.py` failed once in `make test` on a busy machine. The log had taken the room for the next snapshot, so the job could neither take a step nor

@@ -1,5 +1,7 @@
 # A snapshot was given up while a worker was still copying it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With 15.8 GB of state on one busy machine, the first snapshot was given up after 10 s and again after 20 s, since "workers

@@ -1,5 +1,7 @@
 # The status of a full store advised accepting a loss while transfers were moving
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The store is short of room, and absent hosts keep old objects from being deleted. `status` named `instep recover --accept-data-loss` although a download or a put was moving, which may end the wait.

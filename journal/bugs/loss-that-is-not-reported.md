@@ -1,5 +1,7 @@
 # `instep recover` reported no loss if its leader restarted just after carrying it out
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the operator's tools suspected it from the code, and the simulator confirmed it. The leader gave steps up and was killed before it answered.

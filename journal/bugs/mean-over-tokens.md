@@ -1,5 +1,7 @@
 # A mean over tokens was weighted by samples
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A stock Llama on texts of different lengths got a gradient that was 84% off on three workers, and right on one.

@@ -1,5 +1,7 @@
 # A member that can fetch no copy has every snapshot given up
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `a_spare_that_completes_no_copy_is_not_waited_for_until_it_completes_one` failed with `INSTEP_SIM_PERTURB=3`. In a job without a store, a spare whose

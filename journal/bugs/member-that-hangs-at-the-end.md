@@ -1,5 +1,7 @@
 # A member that hung at the end of the loop held all others for their whole `timeout`
 
+Status: open.
+
 **Status:** partly fixed. After a `break` it is open in a fleet without a store, and for the last snapshot if all members but one hang in `apply`.
 
 **How it showed.** An independent review hung one of three members in the `apply` of the last step, after its last `advance`, and just before the others' `break`. The other two waited for their whole `timeout`,

@@ -1,5 +1,7 @@
 # Links that were just mended count against the healthy hosts
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the job `host_without_peers` of the check of the promises, on `1f71001` with seed 20270107. Each of four hosts is cut off

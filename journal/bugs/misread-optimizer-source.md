@@ -1,5 +1,7 @@
 # The adapter misread an optimizer's source
 
+Status: fixed.
+
 **Status:** fixed. No source is read any more. `tests/test_torch_look_alikes.py` has each of these optimizers, with and without its declaration.
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 

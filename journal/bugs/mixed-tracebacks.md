@@ -1,5 +1,7 @@
 # The tracebacks of two workers were mixed until neither could be read
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Scenario 303 failed in 30 of 168 runs, with 24 copies at once. Both workers rightly got a `UsageError` at the same moment, but their tracebacks were mixed

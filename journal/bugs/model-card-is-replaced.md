@@ -1,5 +1,7 @@
 # `save_model` replaced a PEFT model's README.md
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** PEFT updates the README.md in the folder that it saves to, and writes an empty form if there is none. That form replaced the user's text.
 - **Cause.** The model is saved into an empty draft, whose files then replace those of the folder.

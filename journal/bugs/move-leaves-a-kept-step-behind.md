@@ -1,5 +1,7 @@
 # `instep store` succeeded although a kept step had stayed behind
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A job without a store was given one while the only host with a kept step was stopped. The command named the step in a warning, and exited with 0. A script would then have released that disk.

@@ -1,5 +1,7 @@
 # `instep store` reported a move that differed only by having no options as done
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A job ran on `s3://bucket/job?aws_endpoint=OLD`. `instep store s3://bucket/job`, which names the server in the coordinator's environment, copied nothing and exited with 0.

@@ -1,5 +1,7 @@
 # A move waits without end for a store that keeps no put of a kept slice
 
+Status: fixed.
+
 **Found by** a reading of the fix of [2503](2503-truncated-kept-step-passes-a-move.md).
 
 **How it showed.** If the new store truncated every put of a kept slice, `instep store` waited for "the hosts" until its timeout, and named no fault.

@@ -1,5 +1,7 @@
 # A host beside the coordinator advertised loopback
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Debian maps a machine's own name to 127.0.1.1. A host on the coordinator's machine joined by that name, and advertised 127.0.0.1. No other host could reach it, and `status` blamed the others.

@@ -1,5 +1,7 @@
 # Trouble with name servers broke up a fleet whose hosts knew each other
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Four hosts advertised names, and each lookup took 5 s, as when the first name server is down. A fifth joined after eleven minutes, and the leader

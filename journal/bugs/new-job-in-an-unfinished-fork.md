@@ -1,5 +1,7 @@
 # A run after a killed fork began a new job
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review killed `instep fork --step 40 --skip-samples ...` before its first slice was saved, and then ran the job. That trained from step 0, on the skipped samples too, and exited with 0.

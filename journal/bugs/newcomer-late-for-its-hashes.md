@@ -1,5 +1,7 @@
 # A healthy newcomer was removed for the time that it hashes a large state
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the simulator, with 15.8 GB of state and steps of 0.4 s, a newcomer that took 4 s longer than the others was removed as late at its first

@@ -1,5 +1,7 @@
 # The job hung on the step that admitted a host which can fetch no copy
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review found it on `b5858eb8`, in a variation of scenario 714. A job without a store has a spare that loses large packets, and its workers call `commit`.

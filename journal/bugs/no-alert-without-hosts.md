@@ -1,5 +1,7 @@
 # No alert fired when every host was gone
 
+Status: fixed.
+
 **Symptom.** A new user killed all hosts of a fleet with three coordinators on etcd. After 18 minutes, a real Prometheus with our rules had raised no alert.
 
 **Cause.** A leader that hears no host makes way about once a minute, in case it is the one that is cut off. Each new leader starts `instep_since_commit_seconds` from 0, and each rule's `for` was counted for one coordinator.

@@ -1,5 +1,7 @@
 # A spare's snapshot did not survive a restart of its host
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester found it on `a3e4464c`, on real processes. A job without a store had three members and a spare.

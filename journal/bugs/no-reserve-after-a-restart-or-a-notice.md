@@ -1,5 +1,7 @@
 # The last host saved no reserve after a restart of the leader, or if it was a spare with a notice
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the simulator, during an independent review of [the reserve](no-reserve-in-four-cases.md). In a job without a store, all hosts but one were lost with their disks.

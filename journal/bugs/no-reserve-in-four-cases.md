@@ -1,5 +1,7 @@
 # The last host of a wave saved no reserve in four cases
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review varied the test of the [reserve](lone-host-is-killed-while-it-waits.md) in the simulator. All hosts but one were lost with their disks, and the

@@ -1,5 +1,7 @@
 # Every user got into a job that ran as "nobody" in a user namespace
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A coordinator without a token ran under `unshare --map-user=65534`, and another user of the machine created its job. With `--map-user=1000` that user was refused.

@@ -1,5 +1,7 @@
 # A notice killed a healthy worker in a long step
 
+Status: fixed.
+
 **Fixed.** It came with 5443f1cb, and was never released.
 
 **Symptom.** A job with a store got SIGTERM 2 s into a step of 40 s. That was tried with one host and with three, in three ways: every step long and a signal to the host, the same with a signal to every process, and one long step among short ones.

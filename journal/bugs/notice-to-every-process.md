@@ -1,5 +1,7 @@
 # A notice to every process crashed the loop
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Slurm sends SIGTERM to every process of a job. A `DataLoader`'s processes died of it, PyTorch raised an error in the worker, the step was aborted, and the host exited with 1.

@@ -1,5 +1,7 @@
 # A snapshot of an older step displaced the reserve
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the simulator, during an independent review of [the reserve of a spare](no-reserve-after-a-restart-or-a-notice.md). The last host of a wave had saved a reserve of step 17, and was restarted.

@@ -1,5 +1,7 @@
 # An older state replaced the reserve while its host was away
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In a simulated job without a store, five of six hosts were lost for good, and the last saved a [reserve](no-reserve-after-a-restart-or-a-notice.md) of step 34. It was restarted, and its new worker

@@ -1,5 +1,7 @@
 # One file that could not be deleted kept all later ones in a directory store
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** One commit record was made immutable, as a file of another user or with a bad block would be. The store then kept every later record, and had 650 after 24 s.

@@ -1,5 +1,7 @@
 # With one name for all coordinators, hosts and commands stayed with the wrong one
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `--join` had one name that stood for a leader and its standby, in a job without a store. The leader was cut off from etcd, and the standby

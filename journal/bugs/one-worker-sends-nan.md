@@ -1,5 +1,7 @@
 # One worker's NaN made the job skip every step, and finish
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** One of three workers had NaN gradients from step 6 on. The job skipped 295 of 300 steps, and exited with 0.

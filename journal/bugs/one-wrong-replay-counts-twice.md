@@ -1,5 +1,7 @@
 # One wrong replay is counted as two drifts
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 601079661 of the full sweep on `b35971f`. A worker that had replayed a step wrongly twice was given up with the error that its state "has drifted from the job's 3 times".

@@ -1,5 +1,7 @@
 # An only copy stayed on a host that had had its notice
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 1005037064 of `--always frozen-states`, on `b26c498e`. With `--copies 1`, a slice was for seconds only on a host whose members had left on a notice. A slow worker kept that host from saying goodbye.

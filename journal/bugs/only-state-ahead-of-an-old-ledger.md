@@ -1,5 +1,7 @@
 # The job's only state was dropped because it was ahead of an old or empty ledger
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review combined four faults. The ledger comes back old or empty, the store loses its data, and all hosts but one lose their disks. That one has applied a step which is not committed, and is paused through the takeover.

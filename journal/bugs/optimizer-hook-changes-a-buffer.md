@@ -1,5 +1,7 @@
 # A buffer that an optimizer or its hook changed was put back
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A mixture of experts counted each expert's load in one buffer, and a hook of `register_step_pre_hook` moved a bias in another, to balance the load.

@@ -1,5 +1,7 @@
 # A job could not be resumed if its optimizer's load cleared a cache
 
+Status: fixed.
+
 **Status:** fixed for the optimizer's own attributes.
 
 **How it showed.** An independent tester of the clients found it. `SaRA` of pytorch_optimizer and timm's `Kron` clear a cache in `load_state_dict` or `__setstate__`, which their steps fill.

@@ -1,5 +1,7 @@
 # A kept step that was unsaved when 0.2.0 was killed is not kept
 
+Status: fixed.
+
 - **Found by** the test of the jobs that 0.2.0 saved.
 - **How it showed.** Under 0.2.0, steps 11 to 13 had overtaken the kept step 10, whose slices the store refused. Everything was then killed, with step 9 committed. The next leader went on after step 13. `status` listed step 10 neither as kept nor as missed, and it could not be exported. 0.2.0 does the same.
 - **Cause.** The ledger had those steps as agreed. A starting leader keeps such steps while absent workers may have the only copy of the state, and new workers then replay them without stopping at the kept one.

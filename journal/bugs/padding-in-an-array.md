@@ -1,5 +1,7 @@
 # The padding of an array's elements was hashed and saved
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** With a `longdouble` in the state, two workers drifted in step 1 and were given up. With an aligned structured array that `apply` had copied, the job ran, and its snapshot could not be loaded.

@@ -1,5 +1,7 @@
 # A parameter that moved to other memory was taken for a changed one
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** By reading: on an accelerator, an LSTM's `flatten_parameters` moves its weights into one buffer, which would raise

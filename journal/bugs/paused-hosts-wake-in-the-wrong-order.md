@@ -1,5 +1,7 @@
 # Agreed steps were given up because a removed host woke just before the one that had them
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `test_nothing_is_given_up_if_the_paused_hosts_return_before_others_take_over[nobody else]` failed once under load: steps 59 to 65 were redone. No committed step was lost.

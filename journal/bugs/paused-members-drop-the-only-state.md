@@ -1,5 +1,7 @@
 # Members that were paused dropped the only copy of the state
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the simulator, during an independent review of [204](204-giving-up-a-store.md). A job that used `advance` had lost its store's

@@ -1,5 +1,7 @@
 # A paused spare holds up the last snapshot once the members have died
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the simulator, during an independent review of [the fix for a paused spare](paused-spare-holds-up-the-last-snapshot.md). After the last step, a spare's worker

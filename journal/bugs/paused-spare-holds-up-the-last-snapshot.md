@@ -1,5 +1,7 @@
 # A spare that was paused after its loop held up every try at the last snapshot
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the simulator, with a store or without, a spare's worker was paused after its loop had ended, and a new leader ordered the last snapshot again. The job did not

@@ -1,5 +1,7 @@
 # A prepared scheduler moved in a skipped step, beside one that should
 
+Status: fixed.
+
 - **Found by** a reading of the fix for Accelerate's schedulers.
 - **How it showed.** A loop had two optimizers, one of them fused, and a prepared scheduler for each. After two overflows, the other optimizer's rate was two steps ahead of Accelerate's own.
 - **Cause.** One flag held all schedulers or none, and Accelerate doesn't hold that of a fused optimizer. A scheduler that is not prepared had the same effect.

@@ -1,5 +1,7 @@
 # A program that ran anew left its loader behind, or did not find its script
 
+Status: fixed.
+
 - **Found by** an independent reading of the fix of [1812](1812-packing-loses-short-files.md).
 - **How it showed.** `python train.py` could not be run again if it had called `chdir` before it imported instep. The processes of a loader that it had opened before `join` stayed for as long as the worker.
 - **Cause.** The folder was noted at the import. A loader's processes watch their parent's process ID, which `execve` keeps.

@@ -1,5 +1,7 @@
 # Steps that pruned in `on_apply` could not be replayed
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the clients found it. The mask existed at `join`, as docs/pytorch.md asks, and `on_apply` tightened it with `prune.l1_unstructured`.

@@ -1,5 +1,7 @@
 # The log takes the room of the next snapshot under an unknown quota
 
+Status: open.
+
 **Status:** open. Nothing is lost, and `status` says that the store is full.
 
 **Cause.** A bucket doesn't say how much of its quota is free, so the first sign is a refused write. If the quota barely holds two snapshots, the log has taken the second one's room by then.

@@ -1,5 +1,7 @@
 # A load replaced a read-only array, and left the program's own behind
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A program kept its weights read-only outside `apply`, and referred to them by a name of its own. After a resume the state had another array,

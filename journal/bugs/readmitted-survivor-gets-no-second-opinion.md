@@ -1,5 +1,7 @@
 # A survivor that was removed and admitted again replays a result that a spare could confirm
 
+Status: fixed.
+
 **Status:** fixed. It broke D7, and cost one replay and no data.
 
 **How it showed.** The campaign `small` of [the check of the promises](../runs/promises.md) met it with the seed 20270208. Three members applied step 831, and two were then cut off and removed.

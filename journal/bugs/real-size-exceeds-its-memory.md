@@ -1,5 +1,7 @@
 # At the least `--memory`, a host could exceed it
 
+Status: fixed.
+
 **Status:** fixed. [budgets.md](../budgets.md) lists every allocation, and the few that no budget can bound.
 
 **How it showed.** With steps of 17 MB, a restarted host used 302 MB of its 252. In a rehearsal of [the real size](../real-size.md) at 4%, a joiner used nine steps in place of eight.

@@ -1,5 +1,7 @@
 # `instep recover` could take more than 20 s to answer after a lost ledger
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 500036716 of the everyday sweep on `05eda2c`. The ledger, all hosts and part of the log are lost, and an older snapshot gives read errors. The command is still searching when the oracle's 20 s are over.

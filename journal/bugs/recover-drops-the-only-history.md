@@ -1,5 +1,7 @@
 # `instep recover` gave up the only history of which anything was left
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 1003035844 of `--always kept`, on `b5858eb8`. A job without a store loses every disk, and its ledger goes back to before any host. That [begins a second history](l6-ledger-from-before-the-first-host.md),

@@ -1,5 +1,7 @@
 # `instep recover` passes over the reserve for a state that is only in memory
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review of [the fix for a removed member](removed-member-saves-no-reserve.md) met it in the simulator. It shows without that fix too. In a job without a store, five of six hosts were lost with

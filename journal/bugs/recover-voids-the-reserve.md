@@ -1,5 +1,7 @@
 # `instep recover` made the reserve useless while a worker had the only other state
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In a job without a store, four of five hosts were lost. The last had saved a [reserve](no-reserve-after-a-restart-or-a-notice.md) of the newest step, and its worker had that

@@ -1,5 +1,7 @@
 # A healthy host reloaded because it alone had heard of a step
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** By reading, and then in a script. A leader [releases a step early](../early-release.md), reaches one host with it, and vanishes with its machine. A coordinator starts at the same address.

@@ -1,5 +1,7 @@
 # A member loaded its state again for a check that it had already passed
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 501037179 on `05eda2c`. A learner's first loop ends one step before the newest, and its state is checked there. A new leader gives the newest step up, and the learner computes it anew.

@@ -1,5 +1,7 @@
 # A member that had just been removed saved no reserve
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In a job without a store, one host was removed as a straggler, and the others took one more step and were lost with their disks. That host had the only state, and saved no

@@ -1,5 +1,7 @@
 # The last host left with the only state, although new hosts were there to take a copy
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the simulator, five of six hosts of a job without a store were lost with their disks, and replaced. The sixth was cut off, had its notice, and saved a [reserve](removed-member-saves-no-reserve.md).

@@ -1,5 +1,7 @@
 # A reserve did not count after 128 takeovers
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** By reading, and then in a script. Without a store, a host leaves with a [reserve](reserve-lost-with-the-ledger.md). The leader changes 128 times, the job's snapshot is lost, and that host comes back.

@@ -1,5 +1,7 @@
 # A lone host's reserve was lost with the ledger, or never saved
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In a job without a store, five of six hosts were lost for good, and the ledger was lost or restored from a backup. The last host was then killed, and came back

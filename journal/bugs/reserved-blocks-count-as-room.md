@@ -1,5 +1,7 @@
 # As root, a job filled the disk of its directory store
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** At [the real size](../real-size.md), the store grew to 83.8 GB on a disk with about 85 GB free, and the job saw no shortage. The benchmark's guard stopped it. No step was lost.

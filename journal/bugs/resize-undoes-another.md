@@ -1,5 +1,7 @@
 # One `resize` undid another that had named only the other limit
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the operator's tools found it, with no fault. `instep resize --min-workers 2` and `instep resize --max-workers 2` were given within one step.

@@ -1,5 +1,7 @@
 # A restart hides the error for a GAN that doesn't freeze
 
+Status: fixed.
+
 **Status:** fixed. The steps before any check can see the mistake are [another matter](torch-loops-that-look-sound.md).
 
 **How it showed.** An independent review ran [scenario 509](509-gan-that-freezes-its-generator.md) with the default of three restarts, where the scenario has none.

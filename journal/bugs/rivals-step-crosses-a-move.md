@@ -1,5 +1,7 @@
 # A step got its receipt in a new store that lacked the earlier steps
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 1012050740 of `--always ending`, on `b5858eb8`: "step 3 is reported unsaved". A job without a store is given one. A leader on a second ledger has missed the closing record, and agrees a step whose members wait in `commit`.

@@ -1,5 +1,7 @@
 # Samplers with different arguments were accepted
 
+Status: fixed.
+
 **Status:** fixed. Tests: `tests/test_sampler_arguments.py`.
 
 ## What happened

@@ -1,5 +1,7 @@
 # Saving a step's change to a module's extra state lost steps, and was undone
 
+Status: open.
+
 - **Found by** an independent review of that change, and by a comparison of some 60 loops with plain PyTorch.
 - **The attempt.** To lift the refusals of [3301](3301-cover-stays-in-the-programs-table.md) and [3306](3306-element-of-extra-state-is-refused.md), each step sent the changed values, and a replay or an abort called `set_extra_state`. The job recorded which objects the loop replaces and which it writes into.
 

@@ -1,5 +1,7 @@
 # A scheduler whose wrapper saved only a part of it was resumed wrongly
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the clients found it. timm's `PlateauLRScheduler` was in `extra_state`. It holds a `ReduceLROnPlateau`, and saves its `best` and `last_epoch` but not `num_bad_epochs`.

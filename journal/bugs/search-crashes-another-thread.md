@@ -1,5 +1,7 @@
 # The search for averages crashed other threads
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A thread that fetched data with `tuple(generator)` got `SystemError: bad argument to internal function`, 24 times in a job of 200 steps.

@@ -1,5 +1,7 @@
 # A learner never got a state while a spare on its host followed the job
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 1004037241 of `--always kept,snapshots`, on `b5858eb8`. One of a host's two spares drifts and drops its state. It is still "learning" 100 s and 550 steps later.

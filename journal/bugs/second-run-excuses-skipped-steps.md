@@ -1,5 +1,7 @@
 # A job that had skipped nearly every step finished when it was run again
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A NumPy job of 12 steps, 10 of them with gradients of NaN, failed with "the job has not finished". The same command then exited with 0 and the same model. A scheduler that retries would have hidden the error.

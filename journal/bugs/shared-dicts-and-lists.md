@@ -1,5 +1,7 @@
 # A dict or a list in two places of the state was not restored as one, or not as two
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The state began as `{"weights": p, "average": p}`, `apply` replaced the average, and no worker could load it again. In the reverse case, `apply` set `state["active"] = state["stages"][1]`

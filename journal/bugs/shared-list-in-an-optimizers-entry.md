@@ -1,5 +1,7 @@
 # A load parted a list that an optimizer's entry held in two places
 
+Status: fixed.
+
 **Status:** fixed. Any container that an optimizer holds twice stays one (`tests/test_torch_optimizer_objects.py`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 

@@ -1,5 +1,7 @@
 # A store that is slow to answer
 
+Status: open.
+
 **Status:** fixed for `instep fork` and `instep export`. A job still waits for as long as a store's first byte takes over 80 s.
 
 **Found by** reading, in [the survey of deadlines](../deadlines-and-verdicts.md).

@@ -1,5 +1,7 @@
 # A coordinator crawled if the name of etcd was slow to look up
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Each lookup took 5 s, as when the first of two name servers is down. Every call to the ledger then took as long, and 20 steps were not taken in a minute.

@@ -1,5 +1,7 @@
 # A message that took over 1.5 s to arrive was taken for silence
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Behind a proxy that took 4 s over a coordinator's first message on each connection, a host never joined. A leader's welcome holds the whole

@@ -1,5 +1,7 @@
 # A store whose syncs take 5.5 s committed nothing
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Each sync in a store's directory was made to take 5.5 s. The job committed no further step in 150 s, and said "no answer in 10 s".

@@ -1,5 +1,7 @@
 # A repair waits for ever if one member flushes after the membership has changed
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Seed 701057100 of the full sweep on `be907a1`. The store had lost an object, so commits waited for a new snapshot. The leader gave that snapshot up every 10 s, until the workers' `timeout`.

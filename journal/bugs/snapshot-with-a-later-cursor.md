@@ -1,5 +1,7 @@
 # A second snapshot of a step had a later step's cursor
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In a sweep of the simulator, a job without a store gave up an agreed step that was never saved, and went on with the samples after that step's. Five

@@ -1,5 +1,7 @@
 # Without a store, a job stands still on a sole member that no other host reaches
 
+Status: open.
+
 **Status:** open.
 
 **How it showed.** One of 96 set-ups with cut links stalled, with three hosts, no store and a restarted leader. Its script is gone. A search over the cut, its moment and the restart found one stall, which needs no restart.

@@ -1,5 +1,7 @@
 # A spare that was left alone dropped the only state, because it had not hashed it lately
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the simulator, with a state of 1 GiB and no store. Every member was lost with its disk, and a spare was left. It dropped its state at once and could load no other, so every committed step was lost.

@@ -1,5 +1,7 @@
 # A spare that is one step behind leaves without saving the only state
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** `a_spare_with_a_notice_saves_a_reserve_however_the_others_go` failed with `INSTEP_SIM_PERTURB` set to 1, 3, 4 or 5.

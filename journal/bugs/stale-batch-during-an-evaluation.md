@@ -1,5 +1,7 @@
 # A worker with another `global_batch` took a job over during an evaluation
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In an independent review, all members of a job with `global_batch=8` were in `aside`, and a host with a stale script joined with `global_batch=2`. It committed steps of two samples

@@ -1,5 +1,7 @@
 # A save left the shards of an earlier one
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** After `save_model`, or a checkpoint of the same step, the folder had the old shards and their index beside the new weights.
 - **Cause.** `save_pretrained` removes old shards from the folder that it writes to, and that was an empty draft.

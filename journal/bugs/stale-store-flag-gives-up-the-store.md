@@ -1,5 +1,7 @@
 # A coordinator with a stale `--store` gave up the job's working store
 
+Status: limit.
+
 **Status:** fixed, unless nothing is left that knows of the move.
 
 **How it showed.** An independent tester of the operator's tools moved a job from store A to store B, switched A's server off, lost the hosts, and restarted the coordinator

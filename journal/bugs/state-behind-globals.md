@@ -1,5 +1,7 @@
 # A counter behind `globals()` was not seen
 
+Status: fixed.
+
 - **Found by** an independent tester.
 - **How it showed.** An `apply` that counted in `globals()["calls"]` got no error, and a resume began that count again.
 - **Cause.** Only the globals that the code loads or stores by name were watched.

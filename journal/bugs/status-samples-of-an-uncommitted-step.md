@@ -1,5 +1,7 @@
 # `instep status` gave the samples of a step that was not yet committed
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The check of the promises, which an independent review wrote, saw step 0 with 12 samples, in 2 runs of 333.

@@ -1,5 +1,7 @@
 # `instep status` vouched for a store in which a learner had found damage
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the operator's tools overwrote bytes of a stopped job's snapshot in the store, and started a new host. `instep status` said `MISSING`,

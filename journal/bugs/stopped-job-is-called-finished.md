@@ -1,5 +1,7 @@
 # A stopped job was called finished
 
+Status: fixed.
+
 **Found by** an independent review.
 
 **How it showed.** After `instep stop` at step 327 of 100,000, `status` said that the job had finished, and `instep_finished` was 1.

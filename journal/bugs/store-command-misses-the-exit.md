@@ -1,5 +1,7 @@
 # `instep store` failed although a finished job on one machine had moved
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review ran a finished job again on one machine while `instep store --dir` waited. The job moved, saved its snapshot and exited. The command went on waiting for a leader, and failed at its `--timeout`.

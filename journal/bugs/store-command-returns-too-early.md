@@ -1,5 +1,7 @@
 # `instep store --accept-data-loss` returned before the new store had a snapshot
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** A job without a store waited for a lost host, and was given a store with `--accept-data-loss`. The command returned, and the last disk was then destroyed, as

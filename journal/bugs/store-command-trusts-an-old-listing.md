@@ -1,5 +1,7 @@
 # `instep store` vouched for a store that had just been lost
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent tester of the operator's tools deleted a job's store, and within 2 s ran `instep store --accept-data-loss` with the same URL. The command succeeded, although nothing had been saved.

@@ -1,5 +1,7 @@
 # Paused members dropped the only state if the store came back from an outage without its objects
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** In the simulator, during an independent review of [the fix for paused members](paused-members-drop-the-only-state.md). The members of a job that used `advance` were paused for 30 s,

@@ -1,5 +1,7 @@
 # A store that deletes more slowly than the job writes grows without bound, and nothing says so
 
+Status: open.
+
 **Status:** fixed. It was known as KH4.
 
 **How it showed.** It was found by reading, and a script confirms it on `a5b0a7f4`. The job takes about 15 steps a second, and the store needs 100 ms to delete each object.

@@ -1,5 +1,7 @@
 # Members that could never get the last step held up the only one that had it
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** All members are lost, and spares take their places. One has applied the last step, most are a step behind, and that step's saved copy is lost. The job stands still for ever.

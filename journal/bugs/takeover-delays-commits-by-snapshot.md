@@ -1,5 +1,7 @@
 # A takeover delayed commits by snapshot by two further snapshots' time
 
+Status: fixed.
+
 **Fixed.** Nothing that had a receipt was lost.
 
 **Symptom.** On a store where a snapshot takes 12.6 s, the first commit after a restart of the coordinator came after 39 s. Without the restart it came after 11 s.

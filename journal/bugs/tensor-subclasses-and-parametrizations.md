@@ -1,5 +1,7 @@
 # A tensor that a step had made lost its class, and a late parametrization made a job unloadable
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An optimizer made its moments in the first step, as a subclass of `torch.Tensor` or with an attribute. They

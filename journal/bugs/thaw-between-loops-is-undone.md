@@ -1,5 +1,7 @@
 # A restart undid a thaw between two loops, if the program skips finished epochs
 
+Status: fixed.
+
 **Status:** fixed. A change between two loops belongs to the step after the first loop's `until`, and is refused if the process can't know that step (`tests/test_torch_freezing_fuzz.py`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 

@@ -1,5 +1,7 @@
 # Tied or disputed members drop their states although the saved data is lost
 
+Status: fixed.
+
 **Status:** fixed. This is the rest of [L7's kind](log-lost-during-a-replay.md).
 
 **How it showed.** In the simulator, one of two members drifts in step 6, and the store and both disks lose the saved data. Both workers were told to load the state anew.

@@ -1,5 +1,7 @@
 # A time that an optimizer first stores after step 1
 
+Status: open.
+
 - **Found by** an independent review of the closed state. [The earlier entry](duration-in-an-optimizer.md) has the history.
 - **How it showed.** An optimizer noted its duration in every third step. That was hashed, so the log could not be replayed.
 - **Cause.** Only the first step was taken twice.

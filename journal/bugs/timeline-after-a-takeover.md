@@ -1,5 +1,7 @@
 # `instep timeline` fails after a takeover
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** The leader of a job that waited for workers was replaced. The new one knew none of the last steps, and the command ended with an error that said so.

@@ -1,5 +1,7 @@
 # A job below `--min-workers` doesn't name the command that ends its wait
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review ran scenario 304 with the default `--restarts`: two workers on one machine, with `--min-workers 2`. One used up its

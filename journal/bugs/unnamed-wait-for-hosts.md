@@ -1,5 +1,7 @@
 # An ended job that leaves its store named no wait
 
+Status: fixed.
+
 **Found by** the simulator, in seeds 1310000241 and 1302001857 (`--always kept`).
 
 **How it showed.** Workers whose loops had ended stood still, and `status` named no wait. The oracle called that a hang after 20 s.

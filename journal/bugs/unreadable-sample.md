@@ -1,5 +1,7 @@
 # A sample that crashed every worker was never named
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** Reading one sample raised an exception. It crashed 24 workers in 7 s, and the leader said of each only that it had exited.

@@ -1,5 +1,7 @@
 # A validation inside an accumulation came a step late
 
+Status: fixed.
+
 - **Found by** an independent review of the trainers.
 - **How it showed.** With a `val_check_interval` that is no multiple of the accumulation, the checkpoints and early stopping differed from stock Lightning's.
 - **Cause.** Lightning validates after that batch, before the optimizer's step. instep validated after the step, and at most once for each.

@@ -1,5 +1,7 @@
 # A paused host's verdict is lost with the ledger
 
+Status: fixed.
+
 **Found by** CI, in `test_a_bad_ledger_first_meets_most_hosts_but_not_those_that_carried_on` of tests/test_bad_disks.py.
 
 **How it showed.** Three hosts were paused, and the others went on. The ledger was then emptied. When the three woke, one worker failed with "the verdict on step 41 is unknown".

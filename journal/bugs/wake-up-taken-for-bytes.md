@@ -1,5 +1,7 @@
 # A wake-up was taken for bytes
 
+Status: fixed.
+
 **How it showed.** One host of five lost its large outgoing packets. No step came for over a minute, and nobody was removed. An independent review found it
 within minutes of the merge of [lanes](../lanes.md), with `make promises ARGS='--only host_loses_large_packets'`. It was never released.
 

@@ -1,5 +1,7 @@
 # An optimizer from Accelerate skipped committed steps
 
+Status: fixed.
+
 **Status:** fixed.
 
 **How it showed.** An independent review preempted one of four workers. The others then needed three micro-batches instead of two. 40 steps were committed, AdamW took 25, and the log could not be replayed.
