@@ -44,7 +44,7 @@ A stance can't be set inside a compiled function, and a loop may call `commit` f
 
 Each new step has the tensor `torch/uncompiled`. A step without it is an earlier release's, and may have run compiled, so it is replayed as the program has it. A flag in the state could not say at which step the change came.
 
-**The cost.** These are medians of 11 AdamW steps on 20 tensors with 10 million floats in all, in processor time on one thread of a busy EPYC. No GPU was measured.
+**The cost.** These are medians of 11 AdamW steps on 20 tensors with 10 million floats in all, in processor time on one thread of a busy EPYC.
 
 | optimizer | ms |
 | --- | --- |
@@ -52,6 +52,8 @@ Each new step has the tensor `torch/uncompiled`. A step without it is an earlier
 | the same, as `apply` now runs it | 78 |
 | the default on a CPU | 35 |
 | `fused=True` | 9 |
+
+On one H200, with 1.3 billion parameters in 388 tensors and PyTorch 2.11, AdamW's step took 12.2 ms compiled, 31.3 ms uncompiled and 12.2 ms fused, each the median of one run. Compiling it took 109 s, and the forward and backward passes 156 ms.
 
 So a program that compiled a stock optimizer does better with `fused=True`. One with a compiled optimizer of its own pays in full. Switching the stance takes 13 µs in each step of every job.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** One read failed with EIO while a host scanned its files at the start. The job then reported its data as lost
 (102), or the next trim emptied the file with the only snapshot (101), even in the dry run of `instep recover`.
 An independent review of `17b4704` found it.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** After `rm -rf run` or `mv run run.old` beside a run that was still going, the old run wrote its commit records
 or its log into the directory of a new run. An export gave the wrong model, and neither job could be resumed.
 An independent review of `17b4704` found it.

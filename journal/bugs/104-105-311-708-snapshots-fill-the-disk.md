@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A job on a disk with the documented room stopped for ever after a kill (105) or a notice (311) in the middle of a snapshot.
 Each such death added to the disk (708). With a small state it needed no fault at all (104).
 An independent review of `17b4704` found it.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Two machines were given one `--dir` on NFS. The second was turned away, but had by then renamed the files that it
 found empty, which the first was filling. After a restart, confirmed steps were gone. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** One bit of a finished job's last snapshot flipped, and the same command was run again. The loop ended as `"stopped"` with the untrained state, the run
 exited with 0, and `instep status` said that nothing was missing. An independent review of `17b4704` found it.
 

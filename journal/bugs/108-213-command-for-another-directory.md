@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `instep stop --dir` on a copy of a directory stopped the original. On a finished run, it stopped the
 job that had since been given the same port. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A host's volume was detached while its process lived. No repair began, and `status` said that the job survived two more lost
 disks. With `--copies 1`, steps were confirmed on top of a log with a hole. An independent review of `17b4704` found it.
 

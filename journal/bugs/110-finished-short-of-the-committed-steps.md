@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A job was killed, and run again with `until` below its newest step, to get a snapshot for `instep export`. The worker ended as `"finished"` with the
 state of `until`, or with that of the old snapshot. No snapshot was saved, so the export stayed old.
 An independent review of `17b4704` found it.

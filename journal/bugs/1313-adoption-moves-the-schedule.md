@@ -1,8 +1,6 @@
 # Adopting settings moved the schedule
 
-Status: fixed.
-
-**Status:** fixed. An independent review of the clients found it.
+Status: fixed. An independent review of the clients found it.
 
 **Cause.** The job's step was taken for the scheduler's count.
 

@@ -1,8 +1,6 @@
 # Adopting settings took a step at the peak rate
 
-Status: fixed.
-
-**Status:** fixed. An independent review of the clients found it.
+Status: fixed. An independent review of the clients found it.
 
 **Cause.** The constructor's rate replaced one that steps had changed.
 

@@ -1,8 +1,6 @@
 # Compiled blocks lost the model's extra state
 
-Status: fixed.
-
-**Status:** fixed. An independent review of the clients found it.
+Status: fixed. An independent review of the clients found it.
 
 **Cause.** It was loaded into a shallow copy of the module.
 

@@ -1,8 +1,6 @@
 # A restart mixed two stages' evaluations
 
-Status: fixed.
-
-**Status:** fixed. An independent review of the clients found it.
+Status: fixed. An independent review of the clients found it.
 
 **Cause.** A restarted worker runs finished loops with the newest state, and calls were named by line and step.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A store answered a quarter of its reads with SlowDown. A snapshot of 32 slices was written and never counted,
 and the export after the last step was of the untrained state. With 1,000 slices, one read in a hundred is enough.
 An independent review of `17b4704` found it.

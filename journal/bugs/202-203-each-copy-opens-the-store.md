@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Moving a job out of a bucket deposed one leader after another (202). Moving it out of a share that hung used up
 the coordinator's threads, and its ledger stopped (203). An independent review of `17b4704` found it.
 

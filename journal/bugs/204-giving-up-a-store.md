@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A job that used `advance` lost its store, and the operator ran `instep store URL --accept-data-loss` while the
 members were running. The command said that nothing was lost. Every member then dropped its state, to load a snapshot that had
 gone with the store. An independent review of `17b4704` found it.

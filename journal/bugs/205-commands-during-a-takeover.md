@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A command that was given just as the leader died found its successor still reading the store, and exited with 1
 within a second. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A job's hosts were all preempted, and its store was then deleted, or its objects were cut to no bytes.
 `survives` went on saying that the store has every committed step. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With a clock 15 minutes ahead of the file server's, the leader deleted every draft in a `file://` store as abandoned, and
 nothing was ever saved. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Coordinators with one hostname deposed each other 15 to 30 times a second. A leader that was restarted beside its
 standbys lifted an operator's stop. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The export gave its listing up and then hung without a word. A coordinator outlived SIGTERM, and kept
 its ledger locked. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A job without hosts was moved with `instep store URL --accept-data-loss`. The old store held its answers back
 for 3.5 s, or the copy itself filled a thin line. The command broke the copy off, exited with 0, and the job went on from the
 beginning. An independent review of `17b4704` found it.

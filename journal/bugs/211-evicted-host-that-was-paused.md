@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `instep evict` succeeded for a paused host. Its worker woke, joined again and trained on.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A job with a store lost all its hosts while steps were agreed and not committed. The next leader waited for a
 host without limit, and refused every command or kept it waiting. An independent review of `17b4704` found it.
 

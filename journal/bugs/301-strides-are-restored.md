@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `apply` stored `w[:, kept]`. After a restart NumPy's sums rounded differently, no replay had the
 saved hashes, and committed steps could never be reached again. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An average began as the weights themselves, and `apply` replaced it. After a resume the program's `w`
 was the average, and the job finished with weights that had stopped changing. In the reverse case `apply` tied two entries, the
 program referred to both old arrays by names of its own, and a load gave the entries the wrong one's memory.

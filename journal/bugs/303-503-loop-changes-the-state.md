@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Every worker's loop halved a learning rate in the state, or wrote to a few weights through `.data`. Nothing was said. After the next crash no
 replay had the saved hashes, every worker failed with `StateMismatch`, and the steps since the change were lost.
 An independent review of `17b4704` found it.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Two workers called `step.submit("loss", x, "sum").wait()` three times in one step. The second and third `wait`
 returned the first sum at once. A second `step.barrier()` let a worker through before the other had reached it. The `twice` error came only
 from a later call. An independent review of `17b4704` found it.

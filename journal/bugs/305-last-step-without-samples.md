@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Four workers ran the README's loop with `batch=8` and `samples=100`. Rank 0 got the last four samples, and the others none. Their
 mean over nothing was NaN, and the job finished with a model that was all NaN. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With large steps and little compute, the disk was nearly always writing the log. A joiner never caught up (306). A snapshot
 took so long that the log filled the disk first, and the job never took another step (307).
 An independent review of `17b4704` found it.

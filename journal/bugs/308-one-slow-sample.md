@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A sample that took 2 s, among steps of 50 ms, cost 50 epochs in 40 s and left one or two of eight workers.
 An independent review of `17b4704` found it.
 

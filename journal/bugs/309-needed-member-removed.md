@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With `--min-workers 4`, one of four workers slowed to 1.5 s a step. It was removed after 1 s, again and again, and no
 step was taken until the workers' `timeout`. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `apply` kept `update["w"].T`. Later results replaced its bytes on all workers alike, and the job
 finished with wrong weights. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Its first step after an absence took 1.5 s, as when a loader refills or a large state is hashed. It was removed at every
 return. An independent review of `17b4704` found it.
 

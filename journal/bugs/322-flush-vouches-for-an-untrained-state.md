@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A resumed job's host got its preemption notice while the program was starting, or a host arrived after the others had
 finished and left. `join` returned without a state, `flush` returned `True`, and the program published its untrained model.
 An independent review of `17b4704` found it.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A notice to every process ended the script, and then the run, in the middle of the worker's step. A killed
 script was replaced while its worker lived. A worker that was killed behind `| tee` counted as done.
 An independent review of `17b4704` found it.

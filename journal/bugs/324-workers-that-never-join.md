@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A wrapper dropped `INSTEP_AGENT`. Each worker trained alone in a temporary job, and `instep run` exited with 0
 and an empty directory. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Each kill of a worker with a process pool leaked its whole arena, and after the run the children held the heap
 of results too. An independent review of `17b4704` found it.
 

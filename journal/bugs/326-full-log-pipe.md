@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With stderr on a pipe that nobody read, the next change of membership stopped the job, and SIGTERM was ignored.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A worker was killed while its program was missing for half a second. `instep run` exited with 1 at once.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The command printed nothing, although the job's files had a few kilobytes.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `instep stop` stopped the job, and exited with 101. An independent review of `17b4704` found it.
 
 **Cause.** `println!` and `eprintln!` panic when they can't write.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A thread that was still adding to the buffer of a refused step changed the sum of the next try. An
 array that the loop kept turned into the next step's buffer. An independent review of `17b4704` found it.
 

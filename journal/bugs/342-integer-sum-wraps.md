@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Twice 1,500,000,000 in int32 gave -1,294,967,296, and the step was saved. Among 512 workers, 4.2
 million each is enough. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A masked outlier counted in a sum. A mask in the state was neither hashed nor saved, so a resumed job
 trained pruned weights again. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Two workers averaged `finfo.min`, and got -inf. A lone worker's buffer did the same, since it is
 multiplied by the number of samples. An independent review of `17b4704` found it.
 

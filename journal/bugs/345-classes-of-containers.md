@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A resumed job raised `AttributeError` in every run, or counted wrongly and finished with wrong
 weights. An independent review of `17b4704` found it.
 

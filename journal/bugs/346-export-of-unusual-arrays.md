@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `instep export` exited with 0. A reader got bytes in place of numbers, or could not open the file.
 An independent review of `17b4704` found it.
 

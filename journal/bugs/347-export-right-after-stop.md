@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `instep stop && instep export` wrote the untrained state of step 0, and exited with 0.
 An independent review of `17b4704` found it.
 

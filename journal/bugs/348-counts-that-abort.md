@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The worker died with "memory allocation failed" and no exception. An independent review of `17b4704` found it.
 
 **Cause.** Rust made a list of that length, and aborts when it can't.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A coordinator wrote the whole URL into its log whenever a call to etcd failed.
 An independent review of `17b4704` found it.
 

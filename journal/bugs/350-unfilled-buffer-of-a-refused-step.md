@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** At each preemption, the healthy workers whose `wait` had raised `Refused` died of a `UsageError` in
 `advance`. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** On one host the two tensors were summed under the first name. On two hosts the results differed, and
 the step ran again for ever. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A host joined whose port was blocked, or whose `--advertise` was wrong. It was admitted, broke the step, was
 removed, and was admitted again 0.2 s later, for as long as it ran. The check of the promises found the same with a host whose large
 outgoing packets were lost: about 90 removals a minute. An independent review of `17b4704` found it.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** When a NAT forgot one connection between two hosts, one of them was removed and admitted every 1.5 s. After an outage
 of 30 s, hosts were removed for links that worked again. An independent review of `17b4704` found it.
 

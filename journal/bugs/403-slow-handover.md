@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The documents promise 4 s. With `advance`, nothing was committed for 11 s.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With the first name server down, or with a name whose first address lost every packet, the host said
 for ever that the coordinator gave no answer. An independent review of `17b4704` found it.
 

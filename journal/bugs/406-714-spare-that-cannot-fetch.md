@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Without a store, and with members on fewer hosts than `--copies`, no step was committed while a further host could not fetch: behind a path that
 loses large packets, or because the first host advertised 127.0.0.1. An independent review of `17b4704` found it.
 

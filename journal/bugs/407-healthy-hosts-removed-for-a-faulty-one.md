@@ -1,8 +1,6 @@
 # 407: The healthy hosts were removed in turn, and the faulty one stayed
 
-Status: open.
-
-**Status:** fixed, with the limits below.
+Status: open. It is fixed, with the limits below.
 
 **How it showed.** One of four hosts was cut off from the other three, or had a line of 10 Mbit/s, or advertised 127.0.0.1. The job
 ended up on that host alone. An independent review of `17b4704` found it.

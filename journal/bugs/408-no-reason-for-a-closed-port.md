@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With the hosts' port closed, a joiner's worker gave up with no reason, and a job below `--min-workers` said that
 the missing worker was on its way. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Only the leader's links had failed. The job stood below `--min-workers` for as long as the cut lasted, although either
 standby could have run it. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The host connected again every 20 ms, and the job agreed no further step.
 An independent review of `17b4704` found it.
 

@@ -1,8 +1,6 @@
 # A stopped job needs disks that it has let go
 
-Status: open.
-
-**Status:** open. No step is lost, and no fix was tried.
+Status: open. No step is lost, and no fix was tried.
 
 - **Found by** an independent review of the operator's commands. 0.2.0 has it too.
 - **How it showed.** Three hosts without a store were stopped, and one exited later than the others. Those two exited with 0 and did not ask to keep their disks. Without those disks, the restart waited for `instep recover`.

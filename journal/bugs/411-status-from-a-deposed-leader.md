@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A leader that was cut off from etcd went on answering. The status was then often of an old step, and
 exports failed. An independent review of `17b4704` found it.
 

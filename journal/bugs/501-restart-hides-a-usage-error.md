@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A loop lowered the learning rate after `advance`, and got its `UsageError`. The worker was restarted, trained
 on without the change, and the run exited with 0. After a first fix, a spare, a late joiner or a second run did the same.
 An independent review of `17b4704` found it.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Only the worker with `LOCAL_RANK` 0 read the pretrained weights, as is usual under DDP. The job trained from
 another worker's random weights, and exited with 0. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A script made its parameter groups from sets, whose order differs in each process. After a restart each layer had the
 moments of another layer of the same shape, and the run exited with 0. An independent review of `17b4704` found it.
 

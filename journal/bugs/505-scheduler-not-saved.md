@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A scheduler for epochs was stepped in `on_apply`, as the adapter's own hint advised. After a restart it was at its first
 epoch, and nothing said so. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A job with `samples=` lost a worker for a while, and so took more steps than its `OneCycleLR` had. Every worker died in
 that step, also in each replay. Parameters with another `grad_dtype` did the same in step 1.
 An independent review of `17b4704` found it.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `with average.average_parameters():` ended every worker with a `UsageError`, although docs/pytorch.md names that package.
 An independent review of `17b4704` found it.
 

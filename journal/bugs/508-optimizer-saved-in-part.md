@@ -1,8 +1,6 @@
 # 508: A hand-written optimizer was saved only in part
 
-Status: fixed.
-
-**Status:** fixed. An optimizer is saved by its attributes, and a change to anything else is refused (`tests/test_torch_helpers.py`).
+Status: fixed. An optimizer is saved by its attributes, and a change to anything else is refused (`tests/test_torch_helpers.py`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** After a restart, generators in a list, of NumPy, or created by the first step began again, and so did a `deque`. Lists of

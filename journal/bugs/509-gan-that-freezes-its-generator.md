@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The generator's loss also trained the discriminator in every second step, and the run exited with 0.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The `GradScaler` overflowed in the step in which the loop set a mask, and the job trained without the mask for good.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** One evaluated other weights after a loop that had ended by `break`, and put the same bits back. The other divided its
 gradients by its three passes, while a checkpointed layer's hooks fired six times. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A model with complex parameters never trained their imaginary parts, and the run exited with 0.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A sweep of small jobs in one process ended with a `HostError` that blamed `ulimit -v`.
 An independent review of `17b4704` found it.
 

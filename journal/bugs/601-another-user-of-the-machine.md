@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A second user exported the model, stopped the job, and made the leader send a private file to a
 server of theirs, by way of the options in a store's URL. An independent review of `17b4704` found it.
 

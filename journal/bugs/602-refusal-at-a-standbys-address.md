@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A standby with a wrong flag, or a stranger at its address, refused sooner than the leader could
 answer. An independent review of `17b4704` found it.
 

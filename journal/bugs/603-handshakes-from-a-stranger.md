@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** About a thousand unfinished handshakes a second took the job to a quarter of its pace, or got a host
 removed. An independent review of `17b4704` found it.
 

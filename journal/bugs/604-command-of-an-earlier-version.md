@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A running leader read the `instep timeline` of an earlier build as `instep stop`.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Without `--dir`, or in a program started by itself, a second user of the machine could export the model from
 the temporary directory. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A second user who connected again and again made the agent write some 75,000 lines a second.
 An independent review of `17b4704` found it.
 

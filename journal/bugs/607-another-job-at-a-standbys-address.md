@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `instep stop` stopped both jobs. New hosts joined whichever leader was first, and made the other step
 down. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The link's target kept the old model, a pipe's reader got nothing, and the command exited with 0.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A second run with the store `file://.../run#2` took over the store of a first with `run#1`, and went on from
 its model. An independent review of `17b4704` found it.
 

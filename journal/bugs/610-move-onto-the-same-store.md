@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `instep store` was given a symbolic link to the job's own store, and exited with 0. Deleting the old place then
 deleted the only store. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `instep run` with a failing worker exited with 1 and printed nothing. An independent review of `17b4704` found it.
 
 **Cause.** A word that is no level is read as a module's name, and an empty filter matches nothing.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With `--etcd "A, B"` the job stopped when A went, and nothing said that B was unusable.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With a pipe as `--token-file`, `instep stop` stopped the job and then failed with "the token is
 empty". An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Without a store, a ledger was restored, and the host that had committed later steps had lost its commit record.
 The leader saw its pieces and waited, but went on when that host left, and confirmed those steps a second time (701). A directory of
 another job that had lost its record and its label stopped a sound job for as long as its host ran (715). And if such hosts had no piece

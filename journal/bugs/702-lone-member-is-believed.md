@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** One member's `apply` went wrong once, and the step's other members were preempted. Its wrong hash was saved, and it ended as `"finished"`. Under
 `--max-workers 1`, two spares that had the right result failed with `StateMismatch`. It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 

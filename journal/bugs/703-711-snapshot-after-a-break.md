@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Six loops changed a few elements for an evaluation and left by `break`, and five hosts were killed. The sixth's state was saved with a warning,
 replaced the sound log, and was trained on (703). Without any fault, a lone worker with 32 MiB that left by `break` saved no last snapshot, so `instep export` gave
 step 0 (711). It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.

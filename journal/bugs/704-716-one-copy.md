@@ -1,8 +1,6 @@
 # 704, 716: A host that was left alone committed with one copy
 
-Status: fixed.
-
-**Status:** fixed. For a minority of two or more hosts, see [k23-minority-and-a-restored-ledger.md](k23-minority-and-a-restored-ledger.md).
+Status: fixed. For a minority of two or more hosts, see [k23-minority-and-a-restored-ledger.md](k23-minority-and-a-restored-ledger.md).
 
 **How it showed.** Without a store, two hosts of three paused for 8 s, and the third was then preempted. Every step was lost, also those from
 before the pause (704). With a ledger that was then restored, the steps of the lone host were committed a second time (716).

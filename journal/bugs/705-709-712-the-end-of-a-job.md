@@ -1,8 +1,6 @@
 # 705, 709, 712: A job had no end but `until`, and the end of any loop counted as one
 
-Status: limit.
-
-**Status:** fixed, but for the waits named under **Left**.
+Status: limit. It is fixed, but for the waits named under **Left**.
 
 **How it showed.** After an early stop by `break`, a spare below `--min-workers` and a host that had been paused waited for their whole `timeout` (705). So did a host
 that came back after the end to a restarted coordinator, whose quorum had left with the other hosts (709). A job whose only host was lost between two loops was

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Without a store, a spare was cut off while it copied the job's last snapshot. The member's loop ended only at its `timeout`.
 It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Two blackouts each left an unfinished snapshot, and those filled a bucket to its last byte. The next leader
 could not put its fence, deleted nothing, and never said that the store was full. It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 

@@ -1,8 +1,6 @@
 # 710: A slow download lost its hold after six snapshots
 
-Status: open.
-
-**Status:** partly fixed. A download still begins again if 50,000 steps pass during it, or if the leader changes after about 3,000. The log still counts against the bound, so a learner that downloads more slowly than the log grows starts again.
+Status: open. It is partly fixed. A download still begins again if 50,000 steps pass during it, or if the leader changes after about 3,000. The log still counts against the bound, so a learner that downloads more slowly than the log grows starts again.
 
 **How it showed.** A learner whose download took more than six snapshot intervals began again for ever, and got no error.
 It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.

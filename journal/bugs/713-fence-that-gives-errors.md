@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Every read of the commit record that began the term failed. Once the hosts had been replaced one by one, the
 job stood still until its leader was restarted. It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Beside members that used `advance`, and with a slow store, it cost 11 epochs in 45 s.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The store lost its snapshot while two workers were in `flush`. One had drifted, or both had an element borrowed. The job stood still until their
 `timeout`, although the hosts' disks had everything. An independent review of `17b4704` found it.
 

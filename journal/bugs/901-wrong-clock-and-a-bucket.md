@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With a clock 20 minutes behind, S3 refused every request. With 10 minutes, the client kept a role's expired keys for five
 minutes at every change. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Both exited with 101 if their reader had gone. A drill on the store of an earlier one reported false
 violations. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A `workload.toml` and a `report.json` in `--out` were replaced. A second drill with the same `--data`
 deleted the disks of the first. An independent review of `17b4704` found it.
 

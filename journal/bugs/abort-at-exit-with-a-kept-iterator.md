@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** After the `UsageError` of scenario 509, the worker died of SIGABRT in PyTorch's `THPVariable_clear`. So did a sound program that left its loop by `break` while a global, such as a progress
 bar, still referred to the iterator of `steps`. Its clean exit became a failure. Who found it was not recorded.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** By reading, and then in the simulator. A coordinator with an empty ledger goes on with whatever job its store
 holds. That store may be a copy on a server that ignores `If-None-Match`, where a fence keeps no earlier leader out.
 An independent review of `17b4704` found it.

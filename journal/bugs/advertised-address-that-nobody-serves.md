@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Two hosts with an IPv6 address in `--advertise` never took a step. A host with the documented `--listen 0.0.0.0:7100` and coordinators on IPv6 started without a word, although no
 peer could dial it. So did one with a port in `--advertise`. Who found it was not recorded.
 

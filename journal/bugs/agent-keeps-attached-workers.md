@@ -1,8 +1,6 @@
 # An agent kept a descriptor for every worker that had ever attached
 
-Status: fixed.
-
-**Status:** fixed. No step was lost.
+Status: fixed. No step was lost.
 
 **How it showed.** In [the soak](../runs/soak.md), the agent whose worker is killed every 20 s gained three descriptors and three mappings a minute. After 22 minutes it held 68 status pages for one worker.
 

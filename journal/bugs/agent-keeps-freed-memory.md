@@ -1,8 +1,6 @@
 # An agent's memory grew by 9 MiB an hour
 
-Status: fixed.
-
-**Status:** fixed. It was freed memory that `malloc` kept, and no leak.
+Status: fixed. It was freed memory that `malloc` kept, and no leak.
 
 **How it showed.** In [the soak](../runs/soak.md) the median agent went from 32 to 50 MiB, and was still growing.
 

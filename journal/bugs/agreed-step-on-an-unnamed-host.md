@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In a sweep, and then in a script. A new host replays a step that is agreed and not committed. The leader and every member's host then restart, and the new host needs half a second to reach the next leader.
 That leader has given the step up by then, so the new host's workers load the state again. No committed step is lost, but an agreed step is promised to be given up only when nobody is left to save it.
 

@@ -1,8 +1,6 @@
 # An average of the weights outside the state began again on every restart
 
-Status: limit.
-
-**Status:** fixed for any average that `apply` updates, which is refused in its first step unless it is saved. One that the loop updates breaks the contract, and is found by the search
+Status: limit. It is fixed for any average that `apply` updates, which is refused in its first step unless it is saved. One that the loop updates breaks the contract, and is found by the search
 below, [as extended since](1317-running-sum-begins-again.md), except in a NumPy array that only a local variable holds, or outside the process. The search no longer judges whether an average is saved as text, and holds no weak
 reference to an array, so both of its false alarms are gone (`tests/test_torch_averages.py`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.

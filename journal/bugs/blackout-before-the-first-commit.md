@@ -1,8 +1,6 @@
 # A test took a new first state for a wrong one
 
-Status: fixed.
-
-**Status:** fixed. It was in the test only.
+Status: fixed. It was in the test only.
 
 **How it showed.** `test_one_machine[2]` in tests/test_blackouts.py failed once on a loaded machine, with "a worker began a step from a wrong state".
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review found it. The usual code for adversarial training (FGM, AWP) keeps `backup = weight.data.clone()`, perturbs `weight.data` in place, and restores it with `weight.data = backup`.
 The documents allow that, but the job ended with "was changed outside commit() or advance()" and exit status 3. That took no fault. In a large model it could come late, when the guard's window reached that parameter.
 

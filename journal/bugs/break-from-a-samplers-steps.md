@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review found it. A program kept `sampler.steps(loader)` in a variable, as `bar = tqdm(...)` does, left the loop by `break`, and went on with long work inside `with`.
 Once the job had ended or the host had a notice, the worker was killed after its `timeout` for staying in one step, and `instep run` exited with 1.
 

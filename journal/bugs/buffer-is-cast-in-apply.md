@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the clients found it. A model registered `torch.tensor(0)` as a buffer, and `on_apply` or an optimizer's hook replaced it by `alpha + 0.0625`.
 In plain PyTorch it reached 1. In the job it stayed 0, without an error. Inside a step the same line was already refused.
 

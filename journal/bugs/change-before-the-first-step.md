@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Every worker loaded pretrained weights into the state after `join`, and before its loop. The job logged that
 their states had drifted, loaded the first state again, trained from that, and exited with 0.
 Who found it was not recorded.

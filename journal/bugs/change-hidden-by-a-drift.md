@@ -1,8 +1,6 @@
 # A drift hid a loop's change
 
-Status: open.
-
-**Status:** fixed, but for a needless reload after the last step.
+Status: open. It is fixed, but for a needless reload after the last step.
 
 **How it showed.** In a script that we wrote to check [a neighboring bug](drift-taken-for-a-change.md). It takes three things in one step, among eight or more members: one member drifts in `apply`,
 every loop then changes a block of the state, and all hashers of that block are lost. No worker got the error for a changed state. All loaded the state again, and trained on without the change.

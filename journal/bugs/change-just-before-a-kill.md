@@ -1,8 +1,6 @@
 # A change to the state is dropped without an error if every worker is killed just after it
 
-Status: limit.
-
-**Status:** open. No fix is possible.
+Status: limit. It is open. No fix is possible.
 
 **How it showed.** An independent review moved the change of [scenario 503](303-503-loop-changes-the-state.md) to the step after which everything is killed. The loop had cleared
 AdamW's moments once, against the rule that only `apply` changes the state. The job was run again, trained on without the change, and exited with 0. No committed step was lost.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review ended a job at step 20, and ran it on with a tenth of the rate and a cosine of twice the length. The rate rose to 0.0099, and the job exited with 0.
 
 **Cause.** A load overwrote the groups and the scheduler, and nothing recorded what the program had asked for.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In a script that we wrote to reach `Proof::tie_with`. Twelve members are cut off and removed just as the last step is agreed. They apply it, and their loops change one block of the state.
 That block's hashers are lost, after one of them has reported. The others return, and their changed state became the snapshot of that step. The log was right.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 601510843 of the full sweep, on `a0becfc` with the fix of `a039e24`. The only member's first loop had ended, and its machine was paused just as the job finished. On waking, the worker
 began a second loop, and ended the step that it had been offered. It was told that the step was refused, and the job then committed that very attempt.
 

@@ -1,8 +1,6 @@
 # The check of the promises restarted a refused program, and demanded steps
 
-Status: fixed.
-
-**Status:** not a bug.
+Status: fixed. It is not a bug.
 
 **How it showed.** With the seed 20270109 on `a3908e1`, the job `loop_changes_state` broke B3, B8, B17, B19 and D85. Every loop changed the state after step 40 and got its `UsageError`. Everything was
 killed and started again, and no step came in 60 s. Both hosts had the error again within a second of the new leader's start, so the load was not the cause. Status named `instep run --mended 40`. No committed step was lost.

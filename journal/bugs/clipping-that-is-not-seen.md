@@ -1,8 +1,6 @@
 # A loop clipped each worker's own gradient without the promised error
 
-Status: fixed.
-
-**Status:** fixed. A loop that assigns `.grad` needs `local_edits=True`, so the clipping functions are no longer wrapped (`test_clipping_assigned_gradients_by_hand_is_an_error`).
+Status: fixed. A loop that assigns `.grad` needs `local_edits=True`, so the clipping functions are no longer wrapped (`test_clipping_assigned_gradients_by_hand_is_an_error`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent tester of the clients found it. A loop called `clip_grad_norm_` between two backward passes of a step, or on gradients that it had assigned from `torch.autograd.grad`.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** After `kill -9` of a job without a store, `status` said that "part of the log has no reachable copy", although the
 workers had just loaded all of it. Nothing was committed until a new snapshot was saved. With 15.8 GB of state that took over a minute.
 An independent review of `17b4704` found it.

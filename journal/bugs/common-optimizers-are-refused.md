@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review ran optimizers as projects copy them, and compared the job with a plain loop.
 
 | what the optimizer does | what happened | fix |

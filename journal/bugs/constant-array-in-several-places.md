@@ -1,8 +1,6 @@
 # A load parted a constant of the program from the state, or wrote into it
 
-Status: fixed.
-
-**Status:** fixed. A step that stores a constant is refused, and must store a copy.
+Status: fixed. A step that stores a constant is refused, and must store a copy.
 
 **How it showed.** `apply` appended one array of zeros, a constant of the program, to a list in each step. After a snapshot and a kill, no worker got the saved hashes, and each was given up with `StateMismatch`.
 An independent review found the reverse too. The state began as `{"w": start}`, and `apply` replaced that entry and went on reading `start`. A load wrote the weights into `start`, and the job finished with a wrong model.

@@ -1,8 +1,6 @@
 # A constant list in an object of an optimizer's state gives another hash after a load
 
-Status: fixed.
-
-**Status:** fixed. Storing a container from outside the state is refused, and works once it is in `extra_state` (`tests/test_torch_optimizer_objects.py`).
+Status: fixed. Storing a container from outside the state is refused, and works once it is in `extra_state` (`tests/test_torch_optimizer_objects.py`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** A hand-written optimizer made an object with `betas=BETAS` in an entry of its `state`, and each step also set `entry["betas"] = BETAS`, where `BETAS` is a list that never changes.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In three scripts of an independent review. In each, a store had lost part of the log, a sole survivor was believed, and a [returning member had another hash](drift-that-nobody-else-has-hashed.md).
 
 - The member returned while there was no leader. The next leader had both hashes before it had listed the store, and opened a dispute. The survivor dropped its state and could not load it again.

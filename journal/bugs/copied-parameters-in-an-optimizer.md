@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the clients found it. A hand-written Lookahead kept its slow weights as `copy.deepcopy(params)`. A resumed job went on from the first slow weights, without an error.
 
 **Cause.** Such a copy is a `Parameter`, and the adapter took every `Parameter` for one of the model's. It saved only a reference to it.

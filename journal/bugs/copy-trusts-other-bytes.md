@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review found it by reading, and showed it on a disk writer alone. It was not seen in a whole job.
 
 **Cause.** A copy is not written if the disk has a piece with its key. But a slice that is given to a second writer keeps its key, and the first writer's bytes may differ.

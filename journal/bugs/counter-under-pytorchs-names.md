@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the clients found it. A hand-written optimizer counted its warm-up in `self._optimizer_steps`, or in `self.defaults`. A resumed job began the warm-up again, without an error.
 
 **Cause.** The adapter left out every attribute whose name began with `_optimizer_`, `defaults` or `param_groups`, to skip PyTorch's own.

@@ -1,8 +1,6 @@
 # A host that is cut off stays after its notice, although its reserve is saved
 
-Status: limit.
-
-**Status:** a limit. No fix is possible that loses no steps, and the stay is what [the rule for last copies](../last-copies.md) asks for. The host now says "keep this disk" once its reserve is saved.
+Status: limit. It is a limit. No fix is possible that loses no steps, and the stay is what [the rule for last copies](../last-copies.md) asks for. The host now says "keep this disk" once its reserve is saved.
 
 **How it showed.** A host that hears no coordinator gets SIGTERM, and saves a [reserve](removed-member-saves-no-reserve.md). Its worker then stays until a leader is heard, its `timeout` ends, or the machine is taken.
 In the simulator it stayed for the whole 100 s in each of 128 set-ups in which the host heard nobody. One that was cut off only from its peers left within 14 s.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In an independent review, one bit of a slice rotted. The leader found it, stopped committing, and was killed before the repair. The standby committed on, and `instep status` vouched for the store.
 When the hosts were then replaced, all 174 steps were lost, in three runs of five.
 

@@ -1,8 +1,6 @@
 # Damage that nobody has read outlasts the hosts
 
-Status: open.
-
-**Status:** open. [The promises](../../docs/promises.md#the-limits) name it as a limit.
+Status: limit. It is open. [The promises](../../docs/promises.md#the-limits) name it as a limit.
 
 **How it shows.** An object of the snapshot is damaged, and all hosts are gone with their disks. New hosts wait, and `instep recover` gives up committed steps.
 

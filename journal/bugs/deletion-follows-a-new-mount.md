@@ -1,8 +1,6 @@
 # A deletion that was under way removed a record of the job whose share had just been mounted
 
-Status: fixed.
-
-**Status:** fixed for a directory. In a bucket it stays [the limit L12](l5-l9-l10-l12-l15-no-evidence-is-left.md), since a request can't check a record and delete it.
+Status: fixed. It is fixed for a directory. In a bucket it stays [the limit L12](l5-l9-l10-l12-l15-no-evidence-is-left.md), since a request can't check a record and delete it.
 
 **How it showed.** `test_nothing_is_deleted_from_another_jobs_store_that_is_mounted_in_the_place_of_ours` failed once in `make test`. The files' times showed that the leader had begun to delete its own
 record 2, and that the other job's store took the place of its own 15 ms later. That job's record 2 was gone, and the leader's was still there.

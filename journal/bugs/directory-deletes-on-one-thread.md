@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** At [the real size](../real-size.md), a store with 86 GB stayed between 64 and 80 GB full, although the job needed about 40. Every step waited for room, and took 35 s in place of 6.
 When the job was killed and its writes stopped, the next leader deleted 47 GB within 16 s. No step was lost.
 

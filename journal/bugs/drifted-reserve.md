@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review of [the reserve of a removed member](removed-member-saves-no-reserve.md) let a worker drift in a step, and cut its host off before it heard of the other members' hash.
 The others went on, and were lost with their disks. The host saved its state, and `instep recover` went on from it, although the ledger had another hash of that step.
 

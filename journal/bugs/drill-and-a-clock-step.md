@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In one run of `make test`, the machine's clock jumped ahead by 25 s, and two tests of `tests/test_drill.py` failed at that moment. One drill reported
 "nothing was committed for 25 s", although its job had committed 160 steps in 12 s without a stall. The other, on three machines, found its `--start-at` already past.
 The runtime was not affected.

@@ -1,8 +1,6 @@
 # A drill destroyed etcd's quorum
 
-Status: fixed.
-
-**Status:** fixed, in the drill. No step was lost.
+Status: fixed. It is fixed, in the drill. No step was lost.
 
 **How it showed.** `test_faults_on_control_machines` failed in two of five runs of CI: nothing was committed for 50 s. All three coordinators said that etcd was unavailable, and etcd never elected a leader again.
 The first failure was put down to a load of 140, and left. The second came with nothing running but CI.

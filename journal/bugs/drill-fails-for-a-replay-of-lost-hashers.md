@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `instep drill workloads/waves.toml --seed 9102`, on a loaded machine, ended with "h47w0 had to reload under no fault". Three quarters of the hosts had vanished before they reported their hashes.
 
 **Cause.** Among twelve or more hosts, a loop got its state when only its own share was hashed. Only a replay could then supply the hash of a block whose hashers were lost. That broke promise D7, and the checker was right.

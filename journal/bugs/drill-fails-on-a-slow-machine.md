@@ -1,8 +1,6 @@
 # A drill failed a sound job on a slow machine
 
-Status: open.
-
-**Status:** partly fixed. What stays open is under **Left**.
+Status: open. It is partly fixed. What stays open is under **Left**.
 
 **Found by** CI and a test run under load, in `test_faults_on_control_machines`, `test_stand_ins_in_pytorch` and tests/test_check.py. CI's output of the first was cut, so it was run beside busy loops, where it failed in three ways.
 

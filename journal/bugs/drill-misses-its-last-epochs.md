@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `test_a_trace_sizes_the_fleet` failed in 1 of 20 runs on an overloaded machine. The leader's log had all six members a second before the end, but the drill's last recorded epoch had two.
 Who found it was not recorded.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `healthy_removed` was 0 in a run that had removed 85 healthy hosts. Ctrl-C during the final resume gave "the job did not resume from its store alone".
 
 **Cause.** The figure compared the members of successive commits, so it missed a worker that was removed and admitted again in between. The checker was not told of the interruption.

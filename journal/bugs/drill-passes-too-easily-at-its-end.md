@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A job stopped committing a second before the schedule's end. The drill was sent SIGTERM while it waited for the next commit, as by a CI job's time limit, and it printed "passed" and exited with 0.
 It also passed when a worker died while the job was given time to repair its store.
 

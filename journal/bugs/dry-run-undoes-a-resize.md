@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the operator's tools started a job on one machine with `--max-workers 3`, resized it to 1 and killed it. After `instep recover --dir`,
 the same `instep run` had 3 workers again.
 

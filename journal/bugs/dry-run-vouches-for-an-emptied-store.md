@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the operator's tools deleted a job's prefix in a bucket, and lost its hosts. `instep status` said `MISSING`, but `instep store --dry-run`
 printed "Nothing would be given up, since the job's data can be reached where it is", and exited with 0.
 

@@ -1,8 +1,6 @@
 # A duration in a hand-written optimizer was hashed
 
-Status: fixed.
-
-**Status:** fixed. A time must be named in `local=`, and one that the first step stores without that is refused (`tests/test_torch_clocks.py`). One that is first stored later has [its own entry](time-stored-after-the-first-step.md).
+Status: fixed. A time must be named in `local=`, and one that the first step stores without that is refused (`tests/test_torch_clocks.py`). One that is first stored later has [its own entry](time-stored-after-the-first-step.md).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An optimizer kept the duration of its last step in an attribute. A lone worker was killed, and every

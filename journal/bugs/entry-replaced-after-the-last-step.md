@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review moved the change of [scenario 303](303-503-loop-changes-the-state.md) to the last step. After that step the loop halved a number in the
 state, or bound an entry to a new array. The worker ended as `"finished"` with the changed state, and `flush` returned `True`. That breaks D21 and D85. It happened in every run, with one
 worker or several, with `advance` and with `commit`. A change in place is found and undone. The snapshot was right, so only a model that the program publishes itself is wrong.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the operator's tools found it, with no fault. One of a host's workers was importing its libraries, or was being restarted, when `instep evict HOST` was given.
 The command succeeded. That worker then joined, and the host was still a member 40 s later.
 

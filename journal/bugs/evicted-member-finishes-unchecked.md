@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A member drifts in the job's last step, and the others are lost before they hash the result. While it waits for a second hash, an operator evicts its host. Its loop then ended as `"finished"`
 with the wrong state, in 7 of 7 runs. The job's own state stayed right. An independent tester found this.
 

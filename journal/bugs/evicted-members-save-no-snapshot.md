@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Two independent testers found it on real processes, on `a744dcd5` and `7f509a9f`. An operator evicted the three members' hosts of a job without a store, while their replacements' programs were starting.
 The hosts exited at once, and **the committed steps were lost** with their disks (B19, D54). Evicting a job's only host left a snapshot of step 0, where a notice leaves one of the last step.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An export during `instep store` failed with "the job has no committed state yet", although the job had committed many steps. A change of leader does the same.
 Who found it was not recorded.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With many directories, the export failed with "Too many open files" under a shell's soft limit.
 An independent review of `17b4704` found it.
 

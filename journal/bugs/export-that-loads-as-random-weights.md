@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review exported a GPT-2 job as the README did. `from_pretrained` found none of its names in the file, and initialized every weight anew. Version 4 of transformers refused the file.
 
 **Cause.** The file was the whole state, with names such as `model/transformer.wte.weight`, and its metadata had no `format`.

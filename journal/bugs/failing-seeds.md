@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review found them in the sweeps of `005b9ed6` ([sweeps.md](../sweeps.md)). Each takes 5 to 28 faults, and gives this run only up to `759261fb`.
 The five have five causes. None loses data, and one is a wait without an end.
 

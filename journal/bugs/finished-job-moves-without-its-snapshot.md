@@ -1,8 +1,6 @@
 # A finished job saved no snapshot in its new store
 
-Status: open.
-
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A finished job without a store was given one with `instep store`, and its hosts were started again. Their workers loaded the state and left. The command waited for "running members" until its `--timeout`,
 and the new store had no snapshot. The same happened with `--accept-data-loss` after a finished job's store was lost. The command reported no success, and the disks kept what they had.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Once, three of four hosts of a job without a store were lost at its last step. The last snapshot was saved, and the job was never shown as finished. The logs of that run are gone.
 The simulator then lost three of four hosts at 28 moments around the last step, in about 1,300 set-ups. In 60 the ledger said that the job was finished and closed, and `status` did not, and waited for nothing.
 Who found it was not recorded.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review varied [scenario 110](110-finished-short-of-the-committed-steps.md) to call `commit`. A job was killed
 with 41 steps committed, and was run again with `until=40`. The workers ended as `"finished"` with the state of step 40, the run exited with 0, and
 `instep export` wrote the untrained state of step 0. That breaks D22, and the sentence in docs/api.md that such a loop replays to the newest step.

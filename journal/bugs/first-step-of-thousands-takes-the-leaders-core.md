@@ -1,8 +1,6 @@
 # In the first step of 4,096 workers the leader had no time for anything else
 
-Status: fixed.
-
-**Status:** fixed. No step was lost, and nobody healthy was removed.
+Status: fixed. No step was lost, and nobody healthy was removed.
 
 **How it showed.** huge.toml with 256 hosts stood still for 13 s in its first step, with the leader at a whole core, until a standby took over. In two of three further starts the same showed in the leader's profile, and ended by itself within 4 s.
 

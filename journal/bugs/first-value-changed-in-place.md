@@ -1,8 +1,6 @@
 # A resumed job went on from a first value that `apply` changes in place
 
-Status: fixed.
-
-**Status:** fixed. The program is refused before any load, and a work buffer is declared with `local=`.
+Status: fixed. The program is refused before any load, and a work buffer is declared with `local=`.
 
 **How it showed.** An independent review found it. The state began as `{"momentum": m}`. In each step `apply` changed `m` in place and stored `m.copy()` in that entry.
 After a restart the job went on from the untrained `m`, and ended with a wrong model and no error.

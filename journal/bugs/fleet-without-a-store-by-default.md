@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review of `759261fb` pointed it out. `instep coordinator` and `instep init` created a job that was only on its hosts' disks, and said nothing.
 Such a job loses every step when its spot pool is emptied. In a public trace that the review examined, 58% of the drops emptied the pool. One sentence of the manual warned of it.
 

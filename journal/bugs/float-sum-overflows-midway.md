@@ -1,8 +1,6 @@
 # A floating-point sum that fits its type could overflow midway
 
-Status: fixed.
-
-**Status:** fixed. It took three or more members, and terms of both signs whose magnitudes add up to more than the type's greatest number.
+Status: fixed. It took three or more members, and terms of both signs whose magnitudes add up to more than the type's greatest number.
 
 **How it showed.** An independent review varied [scenario 344](344-mean-of-large-floats.md) over types, operations and 1 to 9 members. Every mean and every integer sum
 was right. But the `sum` of the float32 terms max, max and -max was infinite, with no error, and on several hosts such a sum could be NaN. So it was for bfloat16 and float64.

@@ -1,8 +1,6 @@
 # A full store that was down for a few seconds was given up
 
-Status: fixed.
-
-**Status:** fixed. An independent review read the first fix, and found no store that is gone and could no longer be given up. It suspected that a leader that is
+Status: fixed. An independent review read the first fix, and found no store that is gone and could no longer be given up. It suspected that a leader that is
 still starting, which counts the failures of its fence instead, kept the bug. A script confirmed that.
 
 **How it showed.** In the simulator, during an independent review of [210](210-short-outage-gives-a-store-up.md). A job had no hosts, and its store had been full for 30 s. The store was then down for 4 s,

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `--faults StoreDamage,SecondLedger,ChangeStore --trace 504204145`, just after `05eda2c`. Some workers end a step with `advance` and one with `commit`. The store, which was changed a moment ago,
 loses objects, and a new term begins without members. The job then stands still for 60 s. A sweep of the simulator found it.
 

@@ -1,8 +1,6 @@
 # A step that a worker was told is given up gets a receipt
 
-Status: limit.
-
-**Status:** partly fixed. It remains for a host whose disk has failed or hangs.
+Status: limit. It is partly fixed. It remains for a host whose disk has failed or hangs.
 
 **How it showed.** By reading, and then in a script. With a store, workers apply a step with `advance`, and the leader is paused before its commit record lands. A leader on a copy of the ledger gives the step up.
 One host hears that, tells its worker, and loses power. The store loses the second leader's fence, and the other hosts that had followed it are away. The first leader wakes and commits the step, although that one host is back.

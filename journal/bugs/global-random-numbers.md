@@ -1,8 +1,6 @@
 # Steps that draw from Python's or NumPy's global generator can't be replayed
 
-Status: fixed.
-
-**Status:** fixed by refusing such a step (`test_a_step_that_draws_from_a_global_generator_is_refused`).
+Status: fixed. It is fixed by refusing such a step (`test_a_step_that_draws_from_a_global_generator_is_refused`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent tester of the clients suspected it, and the test below confirmed it. With one worker, an optimizer or `on_apply` called `random.uniform` or `np.random.normal`.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In the check of the promises (`--seed 4 --only wide` on 17b4704), no step was committed for 60 s although two standbys
 were running.
 

@@ -1,8 +1,6 @@
 # The last hosts left before their handover was done, or stayed for a dead host
 
-Status: fixed.
-
-**Status:** fixed. These are four faults around [the handover](last-members-leave-with-every-copy.md) in a job without a store. In the first three, the old hosts exited by themselves, and **every committed step was lost** with their disks (B19).
+Status: fixed. These are four faults around [the handover](last-members-leave-with-every-copy.md) in a job without a store. In the first three, the old hosts exited by themselves, and **every committed step was lost** with their disks (B19).
 
 | How it showed, and who found it | Cause | Fix |
 | --- | --- | --- |

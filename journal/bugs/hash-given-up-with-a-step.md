@@ -1,8 +1,6 @@
 # A step that was given up took the only hash of the last result along
 
-Status: fixed.
-
-**Status:** fixed. What is left is the price of [checking a lone replay](l16-result-of-the-last-step.md).
+Status: fixed. What is left is the price of [checking a lone replay](l16-result-of-the-last-step.md).
 
 **How it showed.** The check of the promises needed a fourth excuse for D7. All members of a step were lost, its successor was given up, and a lone sound worker replayed the step twice.
 

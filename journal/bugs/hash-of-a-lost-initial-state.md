@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An accepted loss takes the job back to step 0. That snapshot is then lost too, and a second `instep recover --accept-data-loss` makes the job begin anew.
 It never does: every first snapshot is given up, since "not every worker has that step's result". This was 16 of the 26 failures in [200,000 seeds](../sweeps.md), such as `--trace 501017670` on `05eda2c`.
 A sweep of the simulator found it.

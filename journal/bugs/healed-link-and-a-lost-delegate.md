@@ -1,8 +1,6 @@
 # A host was removed when its delegate was lost just after its own link had healed
 
-Status: fixed.
-
-**Status:** fixed. No step was lost.
+Status: fixed. No step was lost.
 
 **How it showed.** [An independent test](../runs/tested-delegates-and-early-release.md) cut a host off from the leader while it had a delegate, healed the cut, and then killed the delegate. The host was removed as silent.
 

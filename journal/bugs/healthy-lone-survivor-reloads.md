@@ -1,8 +1,6 @@
 # A healthy survivor reloads if the other members are lost before they have hashed a step's result
 
-Status: limit.
-
-**Status:** partly fixed. Where no other worker comes in time, [D7 yields to D16](../../verification/promises/PROMISES.md#d7-yields-to-d16). That costs time, and never a right answer. It is the price of [the fix for a survivor's drift](drift-that-nobody-else-has-hashed.md).
+Status: limit. It is partly fixed. Where no other worker comes in time, [D7 yields to D16](../../verification/promises/PROMISES.md#d7-yields-to-d16). That costs time, and never a right answer. It is the price of [the fix for a survivor's drift](drift-that-nobody-else-has-hashed.md).
 
 **How it showed.** D7 says that losing a worker or a host makes no healthy survivor reload. If one of two workers was killed between its vote for a step and its hash of that step's result, the other
 reloaded half a second later, and printed that its state "is not the job's". That followed 11 of 11 random kills with no computation in a step, 6 of 11 with 10 ms, and 3 of 35 with 100 ms.

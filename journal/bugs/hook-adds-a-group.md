@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the clients found it. An optimizer's hook called `add_param_group`. The new gradients were never averaged or cleared, so the model was wrong.
 
 **Cause.** The check ran only if `join` had an `on_apply`.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the clients found it. An optimizer's hook ran `previous, current = current, new` on two buffers. Both ended with the new value, without an error.
 
 **Cause.** Each buffer was written back into its own tensor before the later ones were read, and one of those now was that tensor.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `--everyday --always reckless --trace 503010776`, just after `05eda2c`. The only member has vanished and the store has lost objects, so no host can be spared. Two hosts with notice
 stay for over 30 s, and their replacements don't start meanwhile. A sweep of the simulator found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 3002806 of `--always kept` exited late, and no longer failed by the time it was listed. An aimed sweep, `--always ending --faults UnreadableObject,PausedRestore,SecondLedger`, had the same symptom in 1022001355 and 1022001826.
 
 **Cause.** A host that is released from a damaged store stays for 10 s, in case the store is found whole. The leader counted those from the goodbye, and a starting leader hears none.

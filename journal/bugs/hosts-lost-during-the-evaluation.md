@@ -1,8 +1,6 @@
 # Without a store, hosts that were lost after the loop took the model along
 
-Status: fixed.
-
-**Status:** fixed. See the last fix, at the end.
+Status: fixed. See the last fix, at the end.
 
 **How it showed.** An independent tester of the core let six hosts finish their loop and evaluate for 40 s inside `with`, and destroyed five of them, 6 s apart.
 `instep status` said "waiting for nothing", the last host exited with 0, and `instep export` found slices missing.

@@ -1,8 +1,6 @@
 # A hung member kept its host beyond 25 s of a notice
 
-Status: limit.
-
-**Status:** fixed for a member that is blocked. What is left is a limit.
+Status: limit. It is fixed for a member that is blocked. What is left is a limit.
 
 **How it showed.** A job with a store had one member, which hung in step 9. Its host got SIGTERM, and was still there 25 s later. The same held if all members hung, since nobody is removed then.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The simulator's seed 7169 had a lost step. The store was emptied at step 6, and the operator left it for none. A learner that could not get step 5 saved its state of step 4, and step 7 was then committed. Only two workers' memory could give it back.
 
 **Cause.** With a store, the hosts that a record names have only cached a segment, if that. So what was saved before an operator's decision counts as having no copy. But that was asked only of the snapshot, and a new snapshot of an earlier step left old segments in use.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A store lost its folder of commit records, as by a partial deletion, while the job's ledger and hosts were elsewhere. `instep init`, or `instep run` on a new machine, then created
 a second job there without a word, and trained from step 1 beside the first job's snapshot and log. This was listed as part of [L12](l5-l9-l10-l12-l15-no-evidence-is-left.md), until an independent review
 noticed that the script of L12 left those objects in the store. Their names say whose they are.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 1005031374 of `--always frozen-states`, on `b5858eb8`. A coordinator without a store and without a job is given `instep store URL --accept-data-loss`, and refuses it.
 Every later `instep init` was refused, since "the store holds data" of a job. Only a restart of the coordinator ended that.
 

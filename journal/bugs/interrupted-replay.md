@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Two workers of a resumed job were replaying the same step when Ctrl-C came, or a SIGTERM whose handler raised. `instep status` then said that no worker could replay the log,
 and `instep recover --accept-data-loss` would have dropped every step from there on. In a step beyond the end of the loop the interrupt was swallowed, and the loop ended as `"finished"` with an older state.
 An independent review found it.

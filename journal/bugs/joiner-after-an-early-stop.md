@@ -1,8 +1,6 @@
 # A trainer's worker that comes after an early stop waits for others
 
-Status: open.
-
-**Status:** open. No step is lost or wrong.
+Status: open. No step is lost or wrong.
 
 **Found by** the differential test, once 8d5a73c8 was undone and every joiner was held back until the job's end. That commit had hidden it with `--min-workers 1`.
 

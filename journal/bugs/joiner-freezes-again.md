@@ -1,8 +1,6 @@
 # A restarted worker froze a layer again that the job had thawed
 
-Status: fixed.
-
-**Status:** fixed. Such a program is now refused when it resumes, until it runs the loop of every epoch (`test_a_resumed_program_has_the_last_change_between_loops`).
+Status: fixed. Such a program is now refused when it resumes, until it runs the loop of every epoch (`test_a_resumed_program_has_the_last_change_between_loops`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent tester of the clients found it. A program froze its trunk just after `join`, skipped its finished epochs, and thawed the trunk before epoch 1.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review ran a small Llama with 300 ms of compute, and added a host every 12 s. The job kept a third of its calm pace.
 
 **Cause.** [The search for an unsaved average](average-outside-the-state.md) listed all of the process's objects twice after each of a process's first 16 steps, for 0.6 s a step, and every member waited. All

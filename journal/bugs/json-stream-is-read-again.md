@@ -1,8 +1,6 @@
 # A resumed stream of JSON read the used part of its open shard again
 
-Status: fixed.
-
-**Status:** fixed. It cost time, and no item was trained twice.
+Status: fixed. It cost time, and no item was trained twice.
 
 **How it showed.** `from_huggingface` was asked for item 900 of a JSON shard with 1,000. It returned the right item, after all 900 before it had gone through the stream's `map`.
 

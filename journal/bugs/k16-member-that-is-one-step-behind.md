@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With `--copies 1`, a spare is admitted one step behind, that step's only copy is lost, and the job falls below `--min-workers`.
 Another member has the state, but every snapshot was given up, so no new worker could ever join.
 A sweep of the simulator found it.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In the simulator, whichever of 12 workers is dealt one sample gives its step up. Two minutes later the job had committed some 30 further steps without that sample,
 and had at times a single member. Seven workers had ended with an error, and each was restarted.
 An independent review of `17b4704` took it from this journal's open findings or the documented limits. Who first found it was not recorded.

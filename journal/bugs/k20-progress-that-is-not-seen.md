@@ -1,8 +1,6 @@
 # K20: Progress that can't be seen is taken for none
 
-Status: limit.
-
-**Status:** partly fixed. A worker's `timeout` still runs during a single write whose bytes can't be seen to move.
+Status: limit. It is partly fixed. A worker's `timeout` still runs during a single write whose bytes can't be seen to move.
 
 **How it showed.** By reading, and then in unit tests. An upload through an HTTP proxy, or a read of the host's own disk, that needed over 160 s was given up and begun again for ever.
 And while one of a host's writes fails every 30 s, none of its writes counts as progress, so a step that takes longer than `timeout` to save raises `Unreachable`.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `apply` raises on a committed step. A host with one worker and `--restarts 0` is run three times and fails each time. `instep recover` still says that the job would go on after that step.
 An independent review of `17b4704` took it from this journal's open findings or the documented limits. Who first found it was not recorded.
 

@@ -1,8 +1,6 @@
 # K23: Steps that a minority committed are committed again after the ledger is restored
 
-Status: limit.
-
-**Status:** fixed for a minority of one host ([716](704-716-one-copy.md)). Open for two or more, where no fix keeps the documented recoveries.
+Status: limit. It is fixed for a minority of one host ([716](704-716-one-copy.md)). Open for two or more, where no fix keeps the documented recoveries.
 
 **How it showed.** Without a store, three hosts of five are killed. The other two commit steps, and are lost with their disks. The ledger is restored to
 the very step at which the three left, and they return. They are a quorum, so the job goes on and commits those steps a second time.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The store loses the record of a new snapshot, which only the ledger has. A leader on another ledger fences the store, and deletes that snapshot's slices to
 make room. The first ledger's next leader put the deleted snapshot in place of the older one, which was whole. With the hosts' disks gone, the job waited for `instep recover`.
 An independent review of `17b4704` took it from this journal's open findings or the documented limits. Who first found it was not recorded.

@@ -1,8 +1,6 @@
 # K27: The oracle reported a wrong answer when two leaders carried out one `instep recover`
 
-Status: fixed.
-
-**Status:** fixed. It was an error of the simulator's oracle, and the runtime is unchanged.
+Status: fixed. It was an error of the simulator's oracle, and the runtime is unchanged.
 
 **How it showed.** Seed 181157318 on `17b4704`: "a3.2 has a state that is not the job's after step 47". Two coordinators carry out one command, each with one host. One goes on and
 commits steps. The other's fence lands later, in a restored ledger, and is committed by its host. The first one's host then stops that leader, and the next term keeps every step.

@@ -1,8 +1,6 @@
 # K28: A leader fenced another job's store whose records were all damaged
 
-Status: fixed.
-
-**Status:** fixed. A deletion that is on its way while the store is given to another job is [still open](l5-l9-l10-l12-l15-no-evidence-is-left.md).
+Status: fixed. A deletion that is on its way while the store is given to another job is [still open](l5-l9-l10-l12-l15-no-evidence-is-left.md).
 
 **How it showed.** A store is emptied, another job is created there, and that job's records are damaged. The first job's next leader put its fence there, and so took the store over.
 A sweep of the simulator found it.

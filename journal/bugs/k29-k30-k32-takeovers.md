@@ -1,8 +1,6 @@
 # K29, K30, K32: Three broken promises after several faults around a takeover
 
-Status: fixed.
-
-**Status:** fixed. None of the three lost a committed step, but the first fix of K32 could (see Review).
+Status: fixed. None of the three lost a committed step, but the first fix of K32 could (see Review).
 
 **How it showed.** An independent review of `17b4704` took them from this journal's open findings.
 

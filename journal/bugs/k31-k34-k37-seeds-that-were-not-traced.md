@@ -1,8 +1,6 @@
 # K31, K34, K37: Seeds that had not been traced
 
-Status: fixed.
-
-**Status:** not a bug. Each seed was run again on `17b4704` and read. None is a hang of the runtime. [K33](k33-needless-reloads.md) has those that are bugs.
+Status: fixed. It is not a bug. Each seed was run again on `17b4704` and read. None is a hang of the runtime. [K33](k33-needless-reloads.md) has those that are bugs.
 
 **How it showed.** Sweeps of the simulator found them.
 

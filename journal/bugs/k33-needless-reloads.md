@@ -1,8 +1,6 @@
 # K33: Workers load the state again without need, after a takeover
 
-Status: fixed.
-
-**Status:** fixed. Neither case lost a committed step or gave a wrong answer.
+Status: fixed. Neither case lost a committed step or gave a wrong answer.
 
 **How it showed.** Sweeps of the simulator found the seeds below.
 

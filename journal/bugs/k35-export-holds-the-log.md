@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** By reading. With 5.26 GB a step, 15.8 GB of state and three steps a second, the hold of `instep export --join` ends after a few seconds. The export starts again, and
 in the end fails with an error. It never writes a wrong file. An independent review of `17b4704` took it from this journal's open findings or the documented limits. Who first found it was not recorded.
 

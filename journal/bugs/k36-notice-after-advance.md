@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** While nothing could be saved, a worker in `commit` obeyed its notice after 3 s. One that had applied steps with `advance`
 stayed for ten minutes. The wait for a second host would have made this common. An independent review of `17b4704` took it from this journal's open findings or the documented limits. Who first found it was not recorded.
 

@@ -1,8 +1,6 @@
 # K7: A finished job's result hung on one commit record
 
-Status: fixed.
-
-**Status:** fixed for the loss of any one record. Losing both of the last two, with the ledger and every host, is [the limit L9](l5-l9-l10-l12-l15-no-evidence-is-left.md).
+Status: fixed. It is fixed for the loss of any one record. Losing both of the last two, with the ledger and every host, is [the limit L9](l5-l9-l10-l12-l15-no-evidence-is-left.md).
 
 **How it showed.** A job with a store finishes, and its hosts and its ledger are discarded. The store then loses its newest record. Only that one named the last snapshot,
 and the older snapshot and the log had been deleted, so `instep recover` gave up every step although the slices were whole.

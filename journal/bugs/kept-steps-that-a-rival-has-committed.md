@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A sweep of the simulator found it. `instep-sim --faults SecondLedger,StoreBack,AcceptLoss,NewFleet,PauseMachine,Mistake --trace 119594663` fails on `a5b0a7f4`, as it did on `6abd1de`. The job has one host and no store.
 It stands still with "a host that has step 57 and a disk that works", which breaks B8 and D47. No state is wrong. `instep recover` answers "Nothing is lost" and changes nothing, with or without `--accept-data-loss`.
 Restarting the coordinator or the host ends the wait. It has not been tried on real processes, or with a store. Of 2,000 other seeds with those faults, from 905,100,000, none failed.

@@ -1,8 +1,6 @@
 # L11: A step that an absent host has refused is committed
 
-Status: limit.
-
-**Status:** open. No fix keeps the documented recoveries. One was built and run, and it stops the job at an ordinary preemption.
+Status: limit. It is open. No fix keeps the documented recoveries. One was built and run, and it stops the job at an ordinary preemption.
 
 **How it showed.** With a store, all hosts vote for a step. One follows a leader on a copy of the ledger, which fences the store and refuses the step. The store loses that fence, and the
 first leader commits the step in its place. While the refusing host is away, the other workers get the step. The job stops with two histories when that host returns.

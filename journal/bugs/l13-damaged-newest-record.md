@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With a store, a step is committed, and only one host of three hears of it. That host and the leader are lost, the ledger is restored to just
 before the step, and the step's record is damaged. The next leader went on from the record before, and refused a step for which a worker had a receipt.
 An independent review of `17b4704` took this from the documented limits of the promises, and counted it as a bug.

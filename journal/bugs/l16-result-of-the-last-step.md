@@ -1,8 +1,6 @@
 # L16: A replay of the very last step is not checked
 
-Status: limit.
-
-**Status:** fixed for a step with several members. What is left is a limit: a fault that repeats itself, and a job of one worker.
+Status: limit. It is fixed for a step with several members. What is left is a limit: a fault that repeats itself, and a job of one worker.
 
 **How it showed.** Every machine dies just after a step is applied, before the hash of its result is saved. A lone worker replays that step to another result, and is believed.
 That takes an `apply` which gives the same bits for all earlier steps of the log and others for this one, or a fault of the machine in just that step. No step and no sample is lost.

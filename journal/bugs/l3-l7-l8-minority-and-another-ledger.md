@@ -1,8 +1,6 @@
 # L3, L7, L8: Without a store, a restored or copied ledger lets steps be committed twice
 
-Status: limit.
-
-**Status:** open. No fix keeps the documented recoveries. Three were built and run. The last paragraph has a narrower case, which is fixed.
+Status: limit. It is open. No fix keeps the documented recoveries. Three were built and run. The last paragraph has a narrower case, which is fixed.
 
 **How it showed.** Each case needs a job without a store, and an operator who restores or copies the ledger. A job with a store is not affected.
 An independent review of `17b4704` took this from the documented limits of the promises, and counted it as a bug.

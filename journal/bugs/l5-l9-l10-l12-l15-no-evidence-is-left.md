@@ -1,8 +1,6 @@
 # L5, L9, L10, L12, L15: Steps are lost when everything that knew of them is restored or gone
 
-Status: limit.
-
-**Status:** open. No fix is possible for a restore or a loss that leaves no trace. The case of L9 in which the log is kept is [fixed](log-of-lost-records.md).
+Status: limit. It is open. No fix is possible for a restore or a loss that leaves no trace. The case of L9 in which the log is kept is [fixed](log-of-lost-records.md).
 
 **How it showed.** Each row has a script in `crates/sim/tests/scripts/limits.rs`. An independent review of `17b4704` took this from the documented limits of the promises, and counted it as a bug.
 

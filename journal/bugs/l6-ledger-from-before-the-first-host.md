@@ -1,8 +1,6 @@
 # L6, K26: A ledger from before the first host began the job again
 
-Status: limit.
-
-**Status:** fixed, at the cost of a wait that can't be avoided. For a second `instep init`, and for a paused coordinator whose clock stood still,
+Status: limit. It is fixed, at the cost of a wait that can't be avoided. For a second `instep init`, and for a paused coordinator whose clock stood still,
 [no fix is possible](l5-l9-l10-l12-l15-no-evidence-is-left.md).
 
 **How it showed.** Without a store, the ledger is restored to just after `instep init`, while the hosts that have committed steps are away. A new host arrives, and step 1 is committed again.

@@ -1,8 +1,6 @@
 # A large disk hid that the small ones beside it were filling
 
-Status: fixed.
-
-**Status:** fixed, for disks that the job needs for its copies and that have room for two snapshots and six steps.
+Status: fixed. It is fixed, for disks that the job needs for its copies and that have room for two snapshots and six steps.
 
 **How it showed.** Three hosts without a store had disks of 96, 96 and 2,000 MB, with a state of 8 MB and steps of 4 MB. The small ones filled about ten times each in 120 steps,
 and only the large one took copies meanwhile. Three disks of 96 MB never filled. Who found it was not recorded.

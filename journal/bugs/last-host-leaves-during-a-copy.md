@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The check of the promises, which is an independent review's, found it on `a5b0a7f4` with `--seed 20270119 --only survivor_gets_a_notice`. In a job without a store, the only host with the state got a notice while
 its replacement was downloading over a slow line. It exited with 0 after 13 s, its disk went with its machine, and **every step was lost.** An earlier independent review had shown the same for a [reserve](reserve-ends-the-stay.md) in the simulator.
 It had also found that a starting leader made all five new hosts fetch the reserve where one was needed, so that they shared the line of the one source.

@@ -1,8 +1,6 @@
 # The hosts of a finished job waited 40 s, and nothing said why
 
-Status: fixed.
-
-**Status:** fixed as far as the wait was needless.
+Status: fixed. It is fixed as far as the wait was needless.
 
 **How it showed.** Seeds 1007009731 of `--always reckless` and 1001030278 of `--everyday`. Neither job has a store, and in each a host vanishes about when the others say goodbye.
 

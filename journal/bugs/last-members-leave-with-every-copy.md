@@ -1,8 +1,6 @@
 # The last members left with every copy, although their replacements' hosts were connected
 
-Status: fixed.
-
-**Status:** fixed. The rules that are described first have since been replaced by [one](../last-copies.md). See the end.
+Status: fixed. The rules that are described first have since been replaced by [one](../last-copies.md). See the end.
 
 **How it showed.** An independent tester of the core found it on `81625775`, on real processes. Three hosts of a job without a store got their notice together. Three new hosts had been connected for 10 s, and their programs were still starting.
 The old hosts exited with 0 after 0.4 s, their disks went with their machines, and **all 373 committed steps were lost.** That broke B3 and B19, in three runs of three.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester overwrote the objects of a finished job with as many other bytes, and ran the job again on hosts whose disks were sound. It ended as finished, and `instep export --store` still failed.
 After a first fix, a second review got the same result with a single error 500, or a read of 6 s.
 

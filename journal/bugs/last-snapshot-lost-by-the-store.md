@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester deleted the store's objects while a program evaluated after its loop. The hosts exited with 0, and the export failed. On new hosts the whole job was lost.
 After a first fix, a second review still got exit code 0 and no model if the loss came just before the exit, if puts failed, or if the disks had lost the slice too.
 

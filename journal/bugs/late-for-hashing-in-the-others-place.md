@@ -1,8 +1,6 @@
 # A member that hashed a result in the others' place was removed as late
 
-Status: fixed.
-
-**Status:** fixed. The wait and this rule are gone, since [every member now hashes every result](drift-taken-for-a-change.md).
+Status: fixed. The wait and this rule are gone, since [every member now hashes every result](drift-taken-for-a-change.md).
 
 **How it showed.** An independent review of [the wait for the others' hashes](303-503-loop-changes-the-state.md) found it by arithmetic, and a script confirmed it. Eight members have 16 GiB of state and steps of 200 ms.
 The leader stands still for 2.2 s just after a step. One member, which then needs 3 s longer than the rest, was removed as late. No step was wrong or lost.

@@ -1,8 +1,6 @@
 # A stopped job stayed stopped when it was started again
 
-Status: open.
-
-**Status:** fixed. No step was lost.
+Status: open. It is fixed. No step was lost.
 
 **How it showed.** The check of the promises stopped a job on etcd, killed its coordinators, and started everything again. Once, under load, the hosts exited with 0 and said that the job was stopped.
 Its `late_write_after_a_stop` does that every time, by slowing the old leader's line.

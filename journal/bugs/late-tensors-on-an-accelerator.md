@@ -1,8 +1,6 @@
 # A tensor that `apply` had added was restored on the CPU
 
-Status: fixed.
-
-**Status:** fixed by reading, and **not tried on an accelerator**.
+Status: fixed. It is fixed by reading, and **not tried on an accelerator**.
 
 **How it showed.** Only by reading. With the model on an accelerator, a joiner's first `apply` would have mixed devices
 and failed. An independent review of `17b4704` found it.

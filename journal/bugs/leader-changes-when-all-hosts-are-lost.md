@@ -1,8 +1,6 @@
 # The leader changed whenever all hosts were lost, and a second standby deposed the first
 
-Status: fixed.
-
-**Status:** fixed. No step was lost.
+Status: fixed. No step was lost.
 
 **How it showed.** waves.toml, whose faults all hit hosts, began one or two new terms. On a quiet machine the logs of three runs of b5858eb8 each had a takeover within 2 s of the loss of the whole pool.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `instep-sim --everyday --trace 902002502` fails on `ab7adf36` and `377fcc33` with "stuck after step 102, waiting for nothing". The job has no store.
 An evicted worker leaves its loop at step 37, when its host has already sent it the steps up to 43. The last member's host is killed, and the steps from 44 on are given up.
 Other workers then finish the job. The evicted one still waits for its release 20 s after that, and the status names no wait. No state is wrong, and no committed step is lost. It has not been tried on real processes.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 1005019601 of `--always frozen-states`. A job without a store committed nothing, and advised `instep recover`, while one of the two hosts that it waited for was connected.
 
 **Cause.** That host had said goodbye, so a record dropped it. The other witness lost its disk before it synced that record. The next record must overlap the old set, but a host without workers could be a witness only if the newest set had it.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A script from four ranks validated four times as often, and its `limit_train_batches` trained on a quarter of the data. `batch_idx` and a scheduler's `frequency` were off by the same factor.
 
 **Cause.** The strategy presented the job as one device, and raised `accumulate_grad_batches` to all batches of a step.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review exported the example's job. Every name began with `model.`, the attribute of the `LightningModule`, so `from_pretrained` warned and initialized all weights anew.
 
 **Fix.** The strategy notes in the job's state which submodules have `from_pretrained`. If one of them has all tensors, `--weights` writes that one. Otherwise it is refused, and names the values of `--module` to choose from.

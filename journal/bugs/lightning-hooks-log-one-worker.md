@@ -1,8 +1,6 @@
 # What Lightning's hooks around a batch logged was one worker's
 
-Status: fixed.
-
-**Status:** fixed. The model was right, but a log or a monitored metric could be wrong.
+Status: fixed. The model was right, but a log or a monitored metric could be wrong.
 
 **How it showed.** `self.log(..., reduce_fx="sum", sync_dist=True)` in `on_train_batch_start` gave 0.5 where the two batches' values added up to 7. An epoch's value also lacked all that came before its writer had joined.
 And if the workers logged different names in a step, every metric of that step was the writer's own.

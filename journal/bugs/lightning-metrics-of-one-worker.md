@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **Cause.** A metric reduces its state over `torch.distributed`, where each worker is alone. A joiner also lacked the beginning of the epoch. `reduce_fx="max"` and `"min"`, and `all_gather`, had the same fault.
 
 **Fix.** Every step reduces each metric's sums, maxima and minima, and the result is part of the job's state. To reduce them only in `compute`, as DDP does, would lose the share of a worker that is killed before.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A hand-written optimizer set `self.history = group["history"] = [...]`, appended by one name and read by the other. The job ended with another model than a plain loop, without a fault and without an error.
 Who found it was not recorded.
 

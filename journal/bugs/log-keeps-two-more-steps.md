@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In `workloads/heavy.toml`, whose steps are a third of the state, a host's log grew to ten steps. [the manual](../../docs/sizing.md#room)
 asks for six, and whatever is committed while a snapshot is saved, which was two. Who found it was not recorded.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review of [the fix for a survivor's drift](drift-that-nobody-else-has-hashed.md) ran five hosts without a store. Four workers hung before they had hashed a result. The fifth's host read
 the saved data, and its worker dropped its state. Then the other four disks were lost. Part of the log had been only there, and the job waited for `instep recover`, which gives up committed steps.
 That is more than the two disks that the job is promised to survive. But without the replay the survivor would have kept the state, and could have saved it. The loss of an object in a store has the same effect.

@@ -1,8 +1,6 @@
 # Steps were committed again although the store's log showed that it had lost their records
 
-Status: fixed.
-
-**Status:** fixed. What leaves no trace is still [open](l5-l9-l10-l12-l15-no-evidence-is-left.md).
+Status: fixed. What leaves no trace is still [open](l5-l9-l10-l12-l15-no-evidence-is-left.md).
 
 **How it showed.** A store lost its newest commit records and kept its data, as when only the folder `records` is restored. The ledger was lost or restored too, and the hosts were away. A new leader went on
 from the newest record that was left, and committed the later steps again without a word. This was listed as part of L9. Who found it was not recorded.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `tests/test_tight_disk.py` failed once in `make test` on a busy machine. The log had taken the room for the next snapshot, so the job could neither take a step nor
 free the log. With steps of some milliseconds on a disk of 10 MB it failed at once.
 

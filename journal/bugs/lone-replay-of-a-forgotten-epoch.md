@@ -1,8 +1,6 @@
 # A job of one worker replays twice after its ledger has gone back
 
-Status: fixed.
-
-**Status:** fixed. It cost one load and one replay, and no step.
+Status: fixed. It cost one load and one replay, and no step.
 
 **How it showed.** One seed of `instep-sim --always snapshots` failed with "needless reload". The job has one machine and one worker, and its ledger is restored from a backup. After a later restart, the worker replays
 the last step, and is then told to do so again, since "nothing confirms a lone replay".

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With 15.8 GB of state on one busy machine, the first snapshot was given up after 10 s and again after 20 s, since "workers
 have not copied or hashed the state". The copy took about 35 s. Each try began anew, and kept its 15.8 GB of shared memory.
 An independent review of `17b4704` found it.

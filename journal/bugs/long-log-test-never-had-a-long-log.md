@@ -1,8 +1,6 @@
 # The test of a long log never had one, and ran out of time
 
-Status: fixed.
-
-**Status:** fixed. It was in the test only.
+Status: fixed. It was in the test only.
 
 **Found by** CI, where `test_a_long_log_of_many_shards_fits_an_etcd_with_default_limits` reached the 300 s that any test may take, while its job was still taking steps.
 

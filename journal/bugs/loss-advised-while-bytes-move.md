@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The store is short of room, and absent hosts keep old objects from being deleted. `status` named `instep recover --accept-data-loss` although a download or a put was moving, which may end the wait.
 These were the seeds 500083518 (everyday), 501029522 and 501053278 on `05eda2c`. A sweep of the simulator found it.
 

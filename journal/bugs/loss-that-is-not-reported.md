@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the operator's tools suspected it from the code, and the simulator confirmed it. The leader gave steps up and was killed before it answered.
 The command asked the next leader, which found nothing to give up, and reported only that the job "goes on after step 4, the newest that is known to be committed".
 A leader with running members would have said "Nothing is lost".

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A stock Llama on texts of different lengths got a gradient that was 84% off on three workers, and right on one.
 
 **Cause.** Each worker's loss is a mean over its own tokens, and the average weighted it by its number of samples.

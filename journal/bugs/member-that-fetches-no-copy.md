@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `a_spare_that_completes_no_copy_is_not_waited_for_until_it_completes_one` failed with `INSTEP_SIM_PERTURB=3`. In a job without a store, a spare whose
 fetches all fail took the place of a slow member. From then on every snapshot was given up, and the log grew without bound. Nothing was lost.
 

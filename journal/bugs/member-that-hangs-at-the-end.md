@@ -1,8 +1,6 @@
 # A member that hung at the end of the loop held all others for their whole `timeout`
 
-Status: open.
-
-**Status:** partly fixed. After a `break` it is open in a fleet without a store, and for the last snapshot if all members but one hang in `apply`.
+Status: open. It is partly fixed. After a `break` it is open in a fleet without a store, and for the last snapshot if all members but one hang in `apply`.
 
 **How it showed.** An independent review hung one of three members in the `apply` of the last step, after its last `advance`, and just before the others' `break`. The other two waited for their whole `timeout`,
 10 minutes by default, and then exited with 0. The job was not finished, and with `until` or `break` it had no last snapshot. With `samples=`, status said that it waited for nothing.

@@ -1,8 +1,6 @@
 # The adapter misread an optimizer's source
 
-Status: fixed.
-
-**Status:** fixed. No source is read any more. `tests/test_torch_look_alikes.py` has each of these optimizers, with and without its declaration.
+Status: fixed. No source is read any more. `tests/test_torch_look_alikes.py` has each of these optimizers, with and without its declaration.
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent review of that fix compared resumed workers with a plain loop. These optimizers gave a wrong model, or a state with another hash:

@@ -1,8 +1,6 @@
 # On a busy machine, a host that had missed the job's end failed with `DataLost`
 
-Status: fixed.
-
-**Status:** fixed. Nothing was lost.
+Status: fixed. Nothing was lost.
 
 **Found by** CI, in `test_a_leader_without_a_quorum_tells_a_late_host_of_an_early_stop[kill]`.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Scenario 303 failed in 30 of 168 runs, with 24 copies at once. Both workers rightly got a `UsageError` at the same moment, but their tracebacks were mixed
 character by character on the stderr that they share, so the log had no line with the error.
 Who found it was not recorded.

@@ -1,8 +1,6 @@
 # `instep store` moved a job into a store that another job was using
 
-Status: open.
-
-**Status:** fixed in three forms. A race between two moves is open if one of the jobs had no store.
+Status: open. It is fixed in three forms. A race between two moves is open if one of the jobs had no store.
 
 **How it showed.** An independent tester of the operator's tools found the first form, and suspected the others.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A job without a store was given one while the only host with a kept step was stopped. The command named the step in a warning, and exited with 0. A script would then have released that disk.
 
 **Cause.** The warning was a line of the report of success. Reading the code showed three more ways to the same end, with no warning at all:

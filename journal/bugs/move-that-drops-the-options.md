@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A job ran on `s3://bucket/job?aws_endpoint=OLD`. `instep store s3://bucket/job`, which names the server in the coordinator's environment, copied nothing and exited with 0.
 It also told the operator to start the coordinators with that URL. Deleting the old bucket would then have deleted the job's only store. No fault is needed.
 An independent review found it.

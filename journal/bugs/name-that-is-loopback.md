@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Debian maps a machine's own name to 127.0.1.1. A host on the coordinator's machine joined by that name, and advertised 127.0.0.1. No other host could reach it, and `status` blamed the others.
 
 **Cause.** A host advertised its address on the way to the coordinators, whatever that was. `--listen` with the machine's own name had the like fault, for coordinators too.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Four hosts advertised names, and each lookup took 5 s, as when the first name server is down. A fifth joined after eleven minutes, and the leader
 removed one host after another until one was left. And while lookups failed altogether, no host found its coordinator again after that had restarted.
 An independent review found it.

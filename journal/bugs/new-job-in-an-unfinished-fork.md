@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review killed `instep fork --step 40 --skip-samples ...` before its first slice was saved, and then ran the job. That trained from step 0, on the skipped samples too, and exited with 0.
 After a later kill the run waited, and advised `instep init`.
 

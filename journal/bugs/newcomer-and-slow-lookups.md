@@ -1,8 +1,6 @@
 # A newcomer is removed while its name is slow to look up
 
-Status: fixed.
-
-**Status:** fixed for lookups of up to 10 s.
+Status: fixed. It is fixed for lookups of up to 10 s.
 
 **How it showed.** Hosts advertised names, and each lookup took 5 s, as when the first name server is down. A newcomer's first step stood still for about 2 s, it was removed for a link that was down, and it came back 3 s later.
 With two members that happened twice. No answer was wrong. Hosts that advertise addresses, as they do by default, look no peer up and are not affected.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In the simulator, with 15.8 GB of state and steps of 0.4 s, a newcomer that took 4 s longer than the others was removed as late at its first
 admission. That is what its two hashes of the whole state take at 8 GB/s. So every join would have cost aborted steps, until the doubled limit was long enough.
 An independent review found it.

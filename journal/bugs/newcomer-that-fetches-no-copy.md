@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review found it on `b5858eb8`, in a variation of scenario 714. A job without a store has a spare that loses large packets, and its workers call `commit`.
 A member is removed, and the spare takes its place with the next agreed step. That step was not committed for the 60 s that the run lasted. Nothing was lost.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester found it on `a3e4464c`, on real processes. A job without a store had three members and a spare.
 
 1. Nothing reached the spare any more. One member was killed, and another got a notice and left.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review varied the test of the [reserve](lone-host-is-killed-while-it-waits.md) in the simulator. All hosts but one were lost with their disks, and the
 last one was then killed or left. In these cases `instep recover` gave up every committed step.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A coordinator without a token ran under `unshare --map-user=65534`, and another user of the machine created its job. With `--map-user=1000` that user was refused.
 Even with a token, another user was handed the shared memory of such a host on the workers' socket.
 An independent review found it.

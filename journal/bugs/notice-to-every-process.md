@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Slurm sends SIGTERM to every process of a job. A `DataLoader`'s processes died of it, PyTorch raised an error in the worker, the step was aborted, and the host exited with 1.
 Of the same kind: a pool's processes died too; a worker that was still starting counted as failed; SIGUSR1, SIGUSR2 and SIGHUP killed the host; a coordinator in the same allocation exited before its
 hosts had left; and as pid 1, instep reaped no orphans and ignored SIGTERM wherever it had no handler.

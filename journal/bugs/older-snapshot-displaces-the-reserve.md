@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In the simulator, during an independent review of [the reserve of a spare](no-reserve-after-a-restart-or-a-notice.md). The last host of a wave had saved a reserve of step 17, and was restarted.
 A new worker loaded the snapshot of step 0, could not replay the log, and saved its state as a spare that may have the only one. `instep recover` then gave up steps 1 to 17.
 

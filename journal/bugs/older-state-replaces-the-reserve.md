@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In a simulated job without a store, five of six hosts were lost for good, and the last saved a [reserve](no-reserve-after-a-restart-or-a-notice.md) of step 34. It was restarted, and its new worker
 could get no further than step 0, which it saved. The host was restarted again while new hosts arrived. The ledger then named step 0 as the reserve, the newer one was deleted, and `instep recover` gave up every step.
 With one restart, nothing was lost. Who found it was not recorded.

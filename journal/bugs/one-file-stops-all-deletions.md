@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** One commit record was made immutable, as a file of another user or with a bad block would be. The store then kept every later record, and had 650 after 24 s.
 The leader read them all again every 2 s. It warned once. An independent review found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `--join` had one name that stood for a leader and its standby, in a job without a store. The leader was cut off from etcd, and the standby
 claimed the office. The host stayed with the old leader, so no step was taken for as long as the cut lasted, and `instep status` with that name showed the old leader.
 A host also stayed with a standby if the name had only one address, which had passed to the new leader.

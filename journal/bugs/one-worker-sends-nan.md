@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** One of three workers had NaN gradients from step 6 on. The job skipped 295 of 300 steps, and exited with 0.
 
 **Cause.** The adapter skipped each step by itself. Nothing counted those steps, or asked whose part had spoilt them.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 601079661 of the full sweep on `b35971f`. A worker that had replayed a step wrongly twice was given up with the error that its state "has drifted from the job's 3 times".
 No wrong step was committed and none was lost.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 1005037064 of `--always frozen-states`, on `b26c498e`. With `--copies 1`, a slice was for seconds only on a host whose members had left on a notice. A slow worker kept that host from saying goodbye.
 
 **Cause.** Members replace a host's copies after its goodbye, and a handover ran only if no member could save a snapshot. So nothing moved between the notice and the goodbye. A hung worker could stretch that until the provider took the machine.

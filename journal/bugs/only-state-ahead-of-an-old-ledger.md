@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review combined four faults. The ledger comes back old or empty, the store loses its data, and all hosts but one lose their disks. That one has applied a step which is not committed, and is paused through the takeover.
 When it woke, the job waited for ever for saved data, and `instep status` advised `instep recover`.
 

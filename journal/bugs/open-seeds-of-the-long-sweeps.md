@@ -1,8 +1,6 @@
 # The open seeds of the long sweeps
 
-Status: fixed.
-
-**Status:** fixed. Each was traced on `b5858eb8`, or on `b26c498e` if it failed only there. Of ten seeds, seven were faults of the runtime, although most had been taken for waits by design or errors of the simulator.
+Status: fixed. Each was traced on `b5858eb8`, or on `b26c498e` if it failed only there. Of ten seeds, seven were faults of the runtime, although most had been taken for waits by design or errors of the simulator.
 
 | seeds | cause |
 | --- | --- |

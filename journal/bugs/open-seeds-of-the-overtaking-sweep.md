@@ -1,8 +1,6 @@
 # Two waits in recovery that the sweep of overtaken steps found
 
-Status: fixed.
-
-**Status:** fixed. In both, the job stood still before its first kept step.
+Status: fixed. In both, the job stood still before its first kept step.
 
 | `instep-sim` on a8f1f2e8 or just before | what happens |
 | --- | --- |

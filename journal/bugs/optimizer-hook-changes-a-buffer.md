@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A mixture of experts counted each expert's load in one buffer, and a hook of `register_step_pre_hook` moved a bias in another, to balance the load.
 The bias never moved, and nothing said so. No fault was needed. Who found it was not recorded.
 

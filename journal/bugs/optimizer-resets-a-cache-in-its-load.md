@@ -1,8 +1,6 @@
 # A job could not be resumed if its optimizer's load cleared a cache
 
-Status: fixed.
-
-**Status:** fixed for the optimizer's own attributes.
+Status: fixed. It is fixed for the optimizer's own attributes.
 
 **How it showed.** An independent tester of the clients found it. `SaRA` of pytorch_optimizer and timm's `Kron` clear a cache in `load_state_dict` or `__setstate__`, which their steps fill.
 The job trained and committed, but every later snapshot gave `StateMismatch`, so no worker could join or resume it.

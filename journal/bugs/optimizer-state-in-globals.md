@@ -1,8 +1,6 @@
 # An optimizer's state in global containers was not saved
 
-Status: fixed.
-
-**Status:** fixed. A step that changes a global, a closure, a class or a helper is refused until `extra_state` or `local` names it
+Status: fixed. A step that changes a global, a closure, a class or a helper is refused until `extra_state` or `local` names it
 (`test_without_its_upgrade_it_is_refused_in_the_first_step` in `tests/test_torch_outside_state.py`). No check sees the global variables of an installed package.
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the clients found it. `apply` used an `OrderedDict` as a queue. After a resume, "10" came before "8", so it evicted the wrong entry without an error.
 
 **Cause.** The keys of every dict are saved in sorted order. docs/api.md said that their order is no part of the state, but it also lists `OrderedDict` as supported.

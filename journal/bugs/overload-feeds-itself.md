@@ -1,8 +1,6 @@
 # Overload made a wide job redial, remove hosts and change its leader
 
-Status: fixed.
-
-**Status:** fixed, within the limit that [thousand-hosts.md](../thousand-hosts.md) gives.
+Status: fixed. It is fixed, within the limit that [thousand-hosts.md](../thousand-hosts.md) gives.
 
 **How it showed.** With 1,000 hosts, one preemption stopped the job for 41 s and removed 85 healthy hosts. At that job's start, the leader was deposed 11 times in 11 s.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** With a `longdouble` in the state, two workers drifted in step 1 and were given up. With an aligned structured array that `apply` had copied, the job ran, and its snapshot could not be loaded.
 An independent review found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** By reading: on an accelerator, an LSTM's `flatten_parameters` moves its weights into one buffer, which would raise
 `UsageError`. An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `test_nothing_is_given_up_if_the_paused_hosts_return_before_others_take_over[nobody else]` failed once under load: steps 59 to 65 were redone. No committed step was lost.
 One of the two hosts had been removed as silent from step 59, so only the other had those steps. Both were paused for over 4 s, and the leader stepped down as they woke.
 

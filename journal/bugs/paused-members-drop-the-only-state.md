@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In the simulator, during an independent review of [204](204-giving-up-a-store.md). A job that used `advance` had lost its store's
 contents, so only the members had the state. Their hosts were paused for 30 s before the new snapshot was saved, and a new host connected. When the
 members woke, they dropped their state, and every committed step was gone.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In the simulator, during an independent review of [the fix for a paused spare](paused-spare-holds-up-the-last-snapshot.md). After the last step, a spare's worker
 was paused, the members' workers were killed, and the leader restarted. Two new workers replayed the log, but three tries at the last snapshot timed out in 100 s.
 `status` said that it was waiting for workers. No step was lost.

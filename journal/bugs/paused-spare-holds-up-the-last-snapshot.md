@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In the simulator, with a store or without, a spare's worker was paused after its loop had ended, and a new leader ordered the last snapshot again. The job did not
 end while the pause lasted. Who found it was not recorded.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the clients found it. The mask existed at `join`, as docs/pytorch.md asks, and `on_apply` tightened it with `prune.l1_unstructured`.
 All members agreed. After a kill, every replay got another hash, and only `instep recover` went on.
 

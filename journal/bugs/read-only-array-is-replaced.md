@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A program kept its weights read-only outside `apply`, and referred to them by a name of its own. After a resume the state had another array,
 which no step changed, and the job finished with the weights of the first run. An independent review found it.
 

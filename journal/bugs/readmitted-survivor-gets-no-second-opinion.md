@@ -1,8 +1,6 @@
 # A survivor that was removed and admitted again replays a result that a spare could confirm
 
-Status: fixed.
-
-**Status:** fixed. It broke D7, and cost one replay and no data.
+Status: fixed. It broke D7, and cost one replay and no data.
 
 **How it showed.** The campaign `small` of [the check of the promises](../runs/promises.md) met it with the seed 20270208. Three members applied step 831, and two were then cut off and removed.
 The third agreed step 832 alone and was cut off too, so that step was given up. Under `--max-workers 1`, one of the two came back as the only member. The third had by then replayed step 831 to the same state,

@@ -1,8 +1,6 @@
 # At the least `--memory`, a host could exceed it
 
-Status: fixed.
-
-**Status:** fixed. [budgets.md](../budgets.md) lists every allocation, and the few that no budget can bound.
+Status: fixed. [budgets.md](../budgets.md) lists every allocation, and the few that no budget can bound.
 
 **How it showed.** With steps of 17 MB, a restarted host used 302 MB of its 252. In a rehearsal of [the real size](../real-size.md) at 4%, a joiner used nine steps in place of eight.
 At full size, two hosts and their workers reached 121.5 GB around the last step, where 117 were expected.

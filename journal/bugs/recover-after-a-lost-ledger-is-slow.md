@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 500036716 of the everyday sweep on `05eda2c`. The ledger, all hosts and part of the log are lost, and an older snapshot gives read errors. The command is still searching when the oracle's 20 s are over.
 
 **Cause.** Three bounded waits followed each other: 10 s for the store to stand still, 3 s for hosts to arrive, and ten tries of the unreadable object, which was sought only once the newest record was known not to be whole.

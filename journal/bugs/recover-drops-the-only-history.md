@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 1003035844 of `--always kept`, on `b5858eb8`. A job without a store loses every disk, and its ledger goes back to before any host. That [begins a second history](l6-ledger-from-before-the-first-host.md),
 which commits a step. `instep recover --accept-data-loss` then went on from step 0, although that step was whole.
 

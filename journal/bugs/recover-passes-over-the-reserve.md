@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review of [the fix for a removed member](removed-member-saves-no-reserve.md) met it in the simulator. It shows without that fix too. In a job without a store, five of six hosts were lost with
 their disks, and step 32 with them. The last host's worker had step 31 and a notice, and saved a [reserve](no-reserve-after-a-restart-or-a-notice.md) of it. `instep recover --accept-data-loss` said that the job goes on after step 31.
 The worker then obeyed its notice, and the job waited for the lost log of the steps before. A second `recover` gave up steps 1 to 31, although the ledger still named the reserve and its disk was there.

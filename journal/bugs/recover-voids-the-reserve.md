@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In a job without a store, four of five hosts were lost. The last had saved a [reserve](no-reserve-after-a-restart-or-a-notice.md) of the newest step, and its worker had that
 step in memory. `instep recover --accept-data-loss` went on from the worker, and the host was killed before the next snapshot was saved. It came back with its disk, and a second `recover` gave up all
 406 committed steps. With the kill 8 s later, nothing was lost. That was on real processes. At 15.8 GB the gap is as long as a snapshot takes.

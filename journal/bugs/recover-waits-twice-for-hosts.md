@@ -1,8 +1,6 @@
 # `instep recover` waited for starting hosts after they had had ten seconds
 
-Status: fixed.
-
-**Status:** fixed. It cost 3 s, and was no hang.
+Status: fixed. It cost 3 s, and was no hang.
 
 **How it showed.** Seeds 1003062758, 1006092065 and 1012059849, on `b5858eb8`, were still checking the pieces at the simulator's deadline of 20 s. Three waits add up. The first was traced in the last of those seeds.
 

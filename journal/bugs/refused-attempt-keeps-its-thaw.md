@@ -1,8 +1,6 @@
 # A step that was done again thawed a second layer
 
-Status: fixed.
-
-**Status:** fixed. Every attempt begins with the job's flags, and one that does not repeat an earlier attempt's change is refused
+Status: fixed. Every attempt begins with the job's flags, and one that does not repeat an earlier attempt's change is refused
 (`test_a_thaw_that_is_remembered_or_drawn_is_refused_when_its_step_is_done_again`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** By reading, and then in a script. A leader [releases a step early](../early-release.md), reaches one host with it, and vanishes with its machine. A coordinator starts at the same address.
 That host needs up to 3.5 s to notice that its link is dead. The others came sooner, the new leader aborted the attempt, and the healthy host's workers loaded the state again, against promise D7.
 

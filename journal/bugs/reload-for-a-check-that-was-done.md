@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 501037179 on `05eda2c`. A learner's first loop ends one step before the newest, and its state is checked there. A new leader gives the newest step up, and the learner computes it anew.
 Another term begins right after that step, and the worker loads the state again although it is sound.
 A sweep of the simulator found it.

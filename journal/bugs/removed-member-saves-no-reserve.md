@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In a job without a store, one host was removed as a straggler, and the others took one more step and were lost with their disks. That host had the only state, and saved no
 [reserve](no-reserve-after-a-restart-or-a-notice.md). `instep recover` gave up every committed step.
 Who found it was not recorded.

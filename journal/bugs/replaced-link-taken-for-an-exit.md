@@ -1,8 +1,6 @@
 # A host that replaced its link to the leader was removed as gone
 
-Status: fixed.
-
-**Status:** fixed. No step was lost.
+Status: fixed. No step was lost.
 
 **How it showed.** In a run of 1,000 hosts, one healthy host "is gone" 2.8 s into the job, and was back 1.3 s later. Its process had not ended.
 

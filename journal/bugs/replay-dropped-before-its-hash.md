@@ -1,8 +1,6 @@
 # A learner dropped a replay that nothing had contradicted
 
-Status: fixed.
-
-**Status:** fixed. It cost one load and one replay, and no step.
+Status: fixed. It cost one load and one replay, and no step.
 
 **How it showed.** Seed 1001030937 of `--everyday`, on `b5858eb8`. A step's sole survivor is lost. A learner is asked for its hash of that step, and is slow to answer. The leader stops waiting and orders a replay, and the learner loads the state again.
 

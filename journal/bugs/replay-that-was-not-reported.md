@@ -1,8 +1,6 @@
 # A spare's wrong replay was saved although a lost survivor's hash contradicted it
 
-Status: fixed.
-
-**Status:** fixed. [L16](l16-result-of-the-last-step.md) has the cases that remain.
+Status: fixed. [L16](l16-result-of-the-last-step.md) has the cases that remain.
 
 **How it showed.** An independent review of the fix of L16 wrote three scripts. In each, one member of two reports its hash of the last step's result, both members are lost, and a spare's `apply` goes wrong in that step.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In the simulator, five of six hosts of a job without a store were lost with their disks, and replaced. The sixth was cut off, had its notice, and saved a [reserve](removed-member-saves-no-reserve.md).
 When the cut ended, its worker left within 0.1 s and the host 2 s later. Its disk went with its machine, and every step was lost.
 An independent review found it.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** By reading, and then in a script. Without a store, a host leaves with a [reserve](reserve-lost-with-the-ledger.md). The leader changes 128 times, the job's snapshot is lost, and that host comes back.
 `instep recover` gave up every committed step, although it could have kept those up to the reserve's.
 Who found it was not recorded.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In a job without a store, five of six hosts were lost for good, and the ledger was lost or restored from a backup. The last host was then killed, and came back
 with its disk. `instep recover` gave up every committed step, although [recovery.md](../../docs/recovery.md#the-ledger) says that the hosts have all that matters. With the ledger, nothing was lost.
 That happened in either order: with the ledger lost in the wave, and after it had named the [reserve](no-reserve-after-a-restart-or-a-notice.md).

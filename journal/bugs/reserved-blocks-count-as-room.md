@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** At [the real size](../real-size.md), the store grew to 83.8 GB on a disk with about 85 GB free, and the job saw no shortage. The benchmark's guard stopped it. No step was lost.
 
 **Cause.** For root, the free space included the file system's reserved blocks. That file system reserves 160 GB for another user, so the job believed that it had three times the room.

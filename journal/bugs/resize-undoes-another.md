@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the operator's tools found it, with no fault. `instep resize --min-workers 2` and `instep resize --max-workers 2` were given within one step.
 Both succeeded, and the job kept its old maximum, in 8 runs of 8.
 

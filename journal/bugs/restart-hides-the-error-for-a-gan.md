@@ -1,8 +1,6 @@
 # A restart hides the error for a GAN that doesn't freeze
 
-Status: fixed.
-
-**Status:** fixed. The steps before any check can see the mistake are [another matter](torch-loops-that-look-sound.md).
+Status: fixed. The steps before any check can see the mistake are [another matter](torch-loops-that-look-sound.md).
 
 **How it showed.** An independent review ran [scenario 509](509-gan-that-freezes-its-generator.md) with the default of three restarts, where the scenario has none.
 The loop got its `UsageError` in step 4. The worker was restarted, and committed three more wrong steps before each further error, twelve in all. A job

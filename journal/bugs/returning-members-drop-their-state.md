@@ -1,8 +1,6 @@
 # Members that return after the sole survivor is lost drop their right states
 
-Status: fixed.
-
-**Status:** fixed. It broke D7, and with one more fault it lost committed steps.
+Status: fixed. It broke D7, and with one more fault it lost committed steps.
 
 **How it showed.** The job `one_disk_of_three` of the check of the promises showed it on `29b7152`, and in one of 19 runs with seed 20270114 on `9b1c4605`. Two of three hosts were paused after a step was committed and before
 they had applied it. The third [replayed that step](healthy-lone-survivor-reloads.md), and was lost. The two woke up, applied the step with the same result, and both loaded the state again.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 1012050740 of `--always ending`, on `b5858eb8`: "step 3 is reported unsaved". A job without a store is given one. A leader on a second ledger has missed the closing record, and agrees a step whose members wait in `commit`.
 The first term in the store keeps that step, and commits it at once. The snapshot and the earlier log were then only on the disks, until the next snapshot. Nothing was lost, but the loss of all hosts in between would have lost the job.
 

@@ -1,8 +1,6 @@
 # Samplers with different arguments were accepted
 
-Status: fixed.
-
-**Status:** fixed. Tests: `tests/test_sampler_arguments.py`.
+Status: fixed. Tests: `tests/test_sampler_arguments.py`.
 
 ## What happened
 The job deals out positions, and each worker's `Sampler` maps them to items. With the common `seed + rank`, or a data set that is

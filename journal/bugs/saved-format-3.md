@@ -1,8 +1,6 @@
 # Data of an earlier version could have been misread
 
-Status: fixed.
-
-**Status:** fixed. [Format 5](../format.md) has since replaced `SAVED_FORMAT`, and jobs of format 4 are migrated, not refused.
+Status: fixed. [Format 5](../format.md) has since replaced `SAVED_FORMAT`, and jobs of format 4 are migrated, not refused.
 
 **How it showed.** By reading. Several fixes add fields to the ledger's entries and to commit records, whose encoding is positional.
 The ledger had no version, so an old entry might have decoded as something else. An old directory without its commit record would

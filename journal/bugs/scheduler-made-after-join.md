@@ -1,8 +1,6 @@
 # A scheduler that was made after `join` was not saved, and got no error
 
-Status: fixed.
-
-**Status:** fixed. A scheduler that `on_apply` stores outside the state is refused like any other change. The sound program passes its name in `local=`
+Status: fixed. A scheduler that `on_apply` stores outside the state is refused like any other change. The sound program passes its name in `local=`
 (`test_on_apply_may_replace_its_scheduler_in_every_call`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the clients found it. timm's `PlateauLRScheduler` was in `extra_state`. It holds a `ReduceLROnPlateau`, and saves its `best` and `last_epoch` but not `num_bad_epochs`.
 A resumed job lowered its rate at another step, without an error. After a kill, the committed steps could not be replayed.
 

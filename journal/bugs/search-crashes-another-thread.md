@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A thread that fetched data with `tuple(generator)` got `SystemError: bad argument to internal function`, 24 times in a job of 200 steps.
 An independent review found it.
 

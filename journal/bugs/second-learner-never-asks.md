@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 1004037241 of `--always kept,snapshots`, on `b5858eb8`. One of a host's two spares drifts and drops its state. It is still "learning" 100 s and 550 steps later.
 
 **Cause.** While commits are by snapshot there is no log, so a learner needs a frozen state. A host asked for one only while it was doing nothing with an earlier one.

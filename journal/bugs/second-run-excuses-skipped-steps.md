@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A NumPy job of 12 steps, 10 of them with gradients of NaN, failed with "the job has not finished". The same command then exited with 0 and the same model. A scheduler that retries would have hidden the error.
 
 **Cause.** Up to 32 such steps are excused if `apply` may have a loss scale. A worker learns that by watching what `apply` does with one. The second run loaded the last snapshot, applied nothing, and gave the benefit of the doubt.

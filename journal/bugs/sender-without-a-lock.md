@@ -8,3 +8,4 @@ Status: fixed.
 - **Fix.** One lock guards the bucket and the list of buckets in flight.
 - **The rest of the hooks' path.** The native hooks' table and the step each have a lock already. A parameter's hooks always run on one thread, and what they record in Python is a single addition to a set or a list. A gradient in host memory never enters a bucket.
 - **Test.** `test_hooks_on_two_threads_send_every_gradient_as_it_is` in tests/test_torch_accelerator.py.
+- **On an H200,** hooks on two threads with buckets of 4 KiB failed in step 5 with that error before the fix, in one of four settings that each ran once. All four gave exact gradients after it.

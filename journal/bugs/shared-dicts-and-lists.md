@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The state began as `{"weights": p, "average": p}`, `apply` replaced the average, and no worker could load it again. In the reverse case, `apply` set `state["active"] = state["stages"][1]`
 and counted through it. After a resume those were two dicts, and the job finished with wrong counts. So did ties in an object with `state_dict`, in `extra_state`, and in a hand-written optimizer.
 An independent review found it.

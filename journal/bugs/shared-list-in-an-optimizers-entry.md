@@ -1,8 +1,6 @@
 # A load parted a list that an optimizer's entry held in two places
 
-Status: fixed.
-
-**Status:** fixed. Any container that an optimizer holds twice stays one (`tests/test_torch_optimizer_objects.py`).
+Status: fixed. Any container that an optimizer holds twice stays one (`tests/test_torch_optimizer_objects.py`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent review found it. A hand-written optimizer kept a list in an entry of its `state`, and the same list inside a tuple or a deque in that entry.

@@ -1,8 +1,6 @@
 # A store that is slow to answer
 
-Status: open.
-
-**Status:** fixed for `instep fork` and `instep export`. A job still waits for as long as a store's first byte takes over 80 s.
+Status: open. It is fixed for `instep fork` and `instep export`. A job still waits for as long as a store's first byte takes over 80 s.
 
 **Found by** reading, in [the survey of deadlines](../deadlines-and-verdicts.md).
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Each lookup took 5 s, as when the first of two name servers is down. Every call to the ledger then took as long, and 20 steps were not taken in a minute.
 An independent review found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Behind a proxy that took 4 s over a coordinator's first message on each connection, a host never joined. A leader's welcome holds the whole
 membership and commit record, and a new leader sends it to every host at once, so a busy line can take that long.
 Who found it was not recorded.

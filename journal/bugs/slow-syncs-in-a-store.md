@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Each sync in a store's directory was made to take 5.5 s. The job committed no further step in 150 s, and said "no answer in 10 s".
 An independent review of `17b4704` found it.
 

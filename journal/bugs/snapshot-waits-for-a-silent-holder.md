@@ -1,8 +1,6 @@
 # Without a store, a new snapshot waits for a holder that has lost power
 
-Status: fixed.
-
-**Status:** a wait that is kept on purpose.
+Status: fixed. It is a wait that is kept on purpose.
 
 **Found by** an independent review of the tests. Commit 3de029d9 had put a kill in the place of a loss of power in one script, whose original then missed its limit of 2 s by 0.4 s.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Seed 701057100 of the full sweep on `be907a1`. The store had lost an object, so commits waited for a new snapshot. The leader gave that snapshot up every 10 s, until the workers' `timeout`.
 No step was lost. It takes only two lost hosts, a lost object and a loop in which some members call `flush` and others don't.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In a sweep of the simulator, a job without a store gave up an agreed step that was never saved, and went on with the samples after that step's. Five
 samples were skipped.
 

@@ -2,8 +2,6 @@
 
 Status: open.
 
-**Status:** open.
-
 **How it showed.** One of 96 set-ups with cut links stalled, with three hosts, no store and a restarted leader. Its script is gone. A search over the cut, its moment and the restart found one stall, which needs no restart.
 Of two members, one is cut off from the other and from a third host that has not yet taken a step. The [first removal](407-healthy-hosts-removed-for-a-faulty-one.md) hits the healthy member. No step is committed until the cut ends.
 If the third host had taken a step, the job went on in every set-up, with or without a restart.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In the simulator, with a state of 1 GiB and no store. Every member was lost with its disk, and a spare was left. It dropped its state at once and could load no other, so every committed step was lost.
 The scripts of [the reserve](no-reserve-in-four-cases.md) had a state so small that a spare hashes it at every step.
 Who found it was not recorded.

@@ -1,8 +1,6 @@
 # A spare that was left as the only member saved no reserve
 
-Status: fixed.
-
-**Status:** fixed in the simulator. The fix has had no independent review, and the case has not been run with real processes.
+Status: fixed. It is fixed in the simulator. The fix has had no independent review, and the case has not been run with real processes.
 
 **How it showed.** Without a store, a spare was cut off and then admitted in place of a lost member. All other members were lost with their disks before it was removed again.
 The leader kept ordering a snapshot of step 20 from a worker that had step 15. When that host was killed too, `instep recover` gave up every step.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** `a_spare_with_a_notice_saves_a_reserve_however_the_others_go` failed with `INSTEP_SIM_PERTURB` set to 1, 3, 4 or 5.
 In a job without a store, all six members lose power and their disks just after the ledger has taken the record of step 23, which the spare has not yet fetched.
 The spare gets its notice at that moment. Its worker left 6 s later with the state after step 22, and no reserve was saved. **All steps were lost, where at most one had to be.**

@@ -1,8 +1,6 @@
 # A spare saved no reserve, since the job had not kept the hash of its state
 
-Status: fixed.
-
-**Status:** fixed. The [last case](spare-left-as-the-only-member.md) has an entry of its own.
+Status: fixed. The [last case](spare-left-as-the-only-member.md) has an entry of its own.
 
 **How it showed.** Without a store, a spare was out of touch while the members saved newer snapshots, and all members were then lost with their disks. The spare saved nothing, and `instep recover` gave up every step.
 An independent review found two such cases in 96 scripts, as it attacked the rule that [such a state needs the members' hash](drifted-reserve.md).

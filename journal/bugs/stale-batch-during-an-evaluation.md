@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In an independent review, all members of a job with `global_batch=8` were in `aside`, and a host with a stale script joined with `global_batch=2`. It committed steps of two samples
 and finished the job, and the sound workers got `StateMismatch`. A stale `samples=` did the same. Below `--min-workers`, such a host's workers were "on their way" for ever.
 

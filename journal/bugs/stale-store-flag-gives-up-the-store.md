@@ -1,8 +1,6 @@
 # A coordinator with a stale `--store` gave up the job's working store
 
-Status: limit.
-
-**Status:** fixed, unless nothing is left that knows of the move.
+Status: limit. It is fixed, unless nothing is left that knows of the move.
 
 **How it showed.** An independent tester of the operator's tools moved a job from store A to store B, switched A's server off, lost the hosts, and restarted the coordinator
 with its old `--store A`. `instep status` said only that A was failing, and advised `instep store`, which advised `--accept-data-loss`. That command gave up every

@@ -1,8 +1,6 @@
 # On starved machines, a wide fleet sometimes removes a healthy host
 
-Status: open.
-
-**Status:** open. A removal for silence is an expected failure in `crates/sim/tests/scripts/overload.rs`, where a pause stands for the starvation. One for a thin line has shown only on a cluster. No step is lost, and the host comes back by itself.
+Status: open. A removal for silence is an expected failure in `crates/sim/tests/scripts/overload.rs`, where a pause stands for the starvation. One for a thin line has shown only on a cluster. No step is lost, and the host comes back by itself.
 
 **How it shows.** In three of [14 runs](../runs/figures-width.md) with 256 to 1,000 hosts, on machines of which the worst lost 44 to 67% of its processor time:
 

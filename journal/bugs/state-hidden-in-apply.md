@@ -1,8 +1,6 @@
 # A counter that `apply` kept beside the state gave a wrong model
 
-Status: fixed.
-
-**Status:** fixed. The program is refused in the step that first changes the counter.
+Status: fixed. The program is refused in the step that first changes the counter.
 
 **How it showed.** An independent review found it. `apply` counted its calls in a global, and halved the rate at the thirtieth. Two of three workers were restarted, and counted from the snapshot on.
 At step 30 they outvoted the only right worker, and the job exited with 0.

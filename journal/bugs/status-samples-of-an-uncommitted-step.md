@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The check of the promises, which an independent review wrote, saw step 0 with 12 samples, in 2 runs of 333.
 
 **Cause.** Without a store, the ledger has a commit record before that is committed. If the committed step was not in that

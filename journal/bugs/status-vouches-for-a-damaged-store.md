@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the operator's tools overwrote bytes of a stopped job's snapshot in the store, and started a new host. `instep status` said `MISSING`,
 and two lines below that "the store has every committed step". An operator who believed that would discard the old hosts' disks, which had the only sound copy.
 

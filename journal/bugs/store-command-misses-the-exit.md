@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review ran a finished job again on one machine while `instep store --dir` waited. The job moved, saved its snapshot and exited. The command went on waiting for a leader, and failed at its `--timeout`.
 
 **Cause.** The leader of such a job is in the process of `instep run`. It can exit between two of the command's requests, and nobody is then left to answer.

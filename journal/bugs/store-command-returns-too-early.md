@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** A job without a store waited for a lost host, and was given a store with `--accept-data-loss`. The command returned, and the last disk was then destroyed, as
 [recovery.md](../../docs/recovery.md#another-store) allows. The new store had only a fence, so every committed step was lost.
 Who found it was not recorded.

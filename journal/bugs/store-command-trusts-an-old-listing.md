@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent tester of the operator's tools deleted a job's store, and within 2 s ran `instep store --accept-data-loss` with the same URL. The command succeeded, although nothing had been saved.
 Its dry run said that the data could be reached. When the hosts then went, every committed step was lost.
 

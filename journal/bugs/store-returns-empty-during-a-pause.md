@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** In the simulator, during an independent review of [the fix for paused members](paused-members-drop-the-only-state.md). The members of a job that used `advance` were paused for 30 s,
 their disks lost their pieces, and a new host connected. The store was down for the first 10 s, and came back with its records and no objects. The members woke and dropped their state,
 and the job waited for `instep recover`. No coordinator was restarted.

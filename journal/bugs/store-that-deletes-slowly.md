@@ -1,8 +1,6 @@
 # A store that deletes more slowly than the job writes grows without bound, and nothing says so
 
-Status: open.
-
-**Status:** fixed. It was known as KH4.
+Status: fixed. It was known as KH4.
 
 **How it showed.** It was found by reading, and a script confirms it on `a5b0a7f4`. The job takes about 15 steps a second, and the store needs 100 ms to delete each object.
 Successive deletions had 40, 41, 45, 126 and 203 objects, and after 80 s the store held nine times its usual size. The log had no warning, and `status` named nothing. With 30 ms an object the store stays bounded.

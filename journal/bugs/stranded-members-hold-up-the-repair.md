@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** All members are lost, and spares take their places. One has applied the last step, most are a step behind, and that step's saved copy is lost. The job stands still for ever.
 `status` advises `instep recover`, which finds that nothing is lost and changes nothing. It was seed 501063539 on `05eda2c`.
 A sweep of the simulator found it.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An optimizer made its moments in the first step, as a subclass of `torch.Tensor` or with an attribute. They
 came back as plain tensors, and the resumed job differed in silence. A job whose `on_apply` registered or removed a parametrization
 finished, and no worker could load it again. A tensor without memory of its own got a bare `RuntimeError`.

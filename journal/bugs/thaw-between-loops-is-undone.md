@@ -1,8 +1,6 @@
 # A restart undid a thaw between two loops, if the program skips finished epochs
 
-Status: fixed.
-
-**Status:** fixed. A change between two loops belongs to the step after the first loop's `until`, and is refused if the process can't know that step (`tests/test_torch_freezing_fuzz.py`).
+Status: fixed. A change between two loops belongs to the step after the first loop's `until`, and is refused if the process can't know that step (`tests/test_torch_freezing_fuzz.py`).
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 
 **How it showed.** An independent tester of the clients found it. A program froze a layer in step 3, and thawed it between its first two loops. It began its epochs at `job.applied // N`, and was restarted at that boundary.

@@ -1,8 +1,6 @@
 # Tied or disputed members drop their states although the saved data is lost
 
-Status: fixed.
-
-**Status:** fixed. This is the rest of [L7's kind](log-lost-during-a-replay.md).
+Status: fixed. This is the rest of [L7's kind](log-lost-during-a-replay.md).
 
 **How it showed.** In the simulator, one of two members drifts in step 6, and the store and both disks lose the saved data. Both workers were told to load the state anew.
 `instep recover` then gave up all six committed steps, although a running worker had the right state. So it did if a result of three members was disputed, and two of them died before the majority was counted.

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** The leader of a job that waited for workers was replaced. The new one knew none of the last steps, and the command ended with an error that said so.
 An independent review of `17b4704` found it.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review ran scenario 304 with the default `--restarts`: two workers on one machine, with `--min-workers 2`. One used up its
 restarts. The other was still waiting a minute later, and would wait until its `timeout`, for a worker that nobody starts. Status said only
 "workers: 1 of at least 2 are members, 0 are on their way". That breaks D47, by which status names the command that ends a wait.

@@ -1,8 +1,6 @@
 # Three wrong PyTorch loops look like sound ones
 
-Status: fixed.
-
-**Status:** fixed. All three are refused (`tests/test_torch_unseen.py`): a read of an attribute that an earlier step has left, statistics that move between two steps, and one `backward` that
+Status: fixed. All three are refused (`tests/test_torch_unseen.py`): a read of an attribute that an earlier step has left, statistics that move between two steps, and one `backward` that
 reaches several optimizers without `shared_losses=`. The pair of programs at the end still can't be told apart, if every worker restarts between just those two steps.
 The rest of this entry is the history from before [the state was closed](../torch-closed-state.md). Its code and some of its tests are gone.
 

@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** Reading one sample raised an exception. It crashed 24 workers in 7 s, and the leader said of each only that it had exited.
 
 **Cause.** `failing_samples.rs` counted only steps that were given up.

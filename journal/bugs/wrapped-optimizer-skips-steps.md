@@ -2,8 +2,6 @@
 
 Status: fixed.
 
-**Status:** fixed.
-
 **How it showed.** An independent review preempted one of four workers. The others then needed three micro-batches instead of two. 40 steps were committed, AdamW took 25, and the log could not be replayed.
 
 **Cause.** The wrapper steps only if the loop's count of micro-batches is a multiple of the one that Accelerate was given. That count is no part of the state.
