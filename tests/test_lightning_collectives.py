@@ -165,6 +165,28 @@ def test_a_broadcast_never_gives_another_ranks_placeholder(cluster):
     assert {it.got for it in cluster.events("end")} == {"score"}
 
 
+def decide_and_lose_one(rank, size):
+    class Module(Line):
+        def on_validation_end(self):
+            strategy, is_writer = self.trainer.strategy, self.trainer.is_global_zero
+            got = [strategy.broadcast(number if is_writer else None) for number in (1, 2)]
+            log("end", got=[*got, strategy.reduce_boolean_decision(is_writer, all=False)])
+
+        def training_step(self, batch):
+            if self.global_step == 4 and self.trainer.global_rank == rank:
+                die_once()
+            return super().training_step(batch)
+
+    fit(Module(), size=size, max_epochs=2)
+
+
+@pytest.mark.parametrize(("rank", "size"), [(0, 4), (1, 4), (None, 8)], ids=["writer", "other", "idle"])
+def test_an_idle_worker_and_a_replacement_that_calls_the_hook_late_get_the_broadcasts(cluster, rank, size):
+    ends = run_on_two(cluster, decide_and_lose_one, rank=rank, size=size)
+    assert [it.got for it in ends] == [[1, 2, True]] * (4 if rank is None else 5)
+    assert "rank 0 was lost" not in cluster.hosts[0].output()
+
+
 def broadcast_between_machines():
     os.chdir(tempfile.mkdtemp(dir=os.environ["HARNESS_DIR"]))
     trainer = lightning.Trainer(strategy=InstepStrategy(8), max_steps=1, logger=False, enable_checkpointing=False)
