@@ -55,7 +55,7 @@ def fit_as_ranks(module, size=4, **options):
     return fit(module, size=size, max_epochs=2, strategy=strategy, accumulate_grad_batches=1).lightning_module.numbers()
 
 
-@pytest.mark.parametrize("hook", ["on_train_batch_start", "training_step"])
+@pytest.mark.parametrize("hook", ["on_train_batch_start", "training_step", "on_before_zero_grad"])
 def test_a_worker_with_several_ranks_batches_moves_a_buffer_once(cluster, hook):
     assert run_here(cluster, lambda: fit_as_ranks(Student(hook), size=2)) == stock_numbers(hook)
 

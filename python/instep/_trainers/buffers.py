@@ -16,6 +16,7 @@ class BatchBuffers:
         """`accumulation` names the setting by which a rank has several batches in a step, if it has."""
         self._buffers = job._training.buffers
         self._accumulation = accumulation
+        self._noted: dict[str, torch.Tensor] = {}
 
     def side_by_side(self, batches: list[MicroBatch]) -> Iterator[MicroBatch]:
         """Yields each batch with the buffers that the step began with, as if it had a worker of its own.
@@ -28,6 +29,7 @@ class BatchBuffers:
             return
         first = self._present(self._buffers._statistics if self._accumulation else ())
         results: dict[str, list[torch.Tensor]] = defaultdict(list)
+        self._noted = {}
         for batch in batches:
             yield batch
             changed = self._changed_since(first)
@@ -41,6 +43,17 @@ class BatchBuffers:
                 results[name].append(value)
             self._buffers._write({name: first[name] for name in changed})
         self._buffers._write({name: _combined(first[name], values, len(batches)) for name, values in results.items()})
+
+    @contextlib.contextmanager
+    def noting(self) -> Iterator[None]:
+        """For a hook that each rank calls once in a step, and so a worker only in its first batch."""
+        before = self._present()
+        yield
+        self._noted = self._changed_since(before)
+
+    def repeat_noted(self) -> None:
+        """Stands in for that hook in a later batch."""
+        self._buffers._write(self._noted)
 
     @contextlib.contextmanager
     def unchanged_by(self, hook: str, hint: str) -> Iterator[None]:
