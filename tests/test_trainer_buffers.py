@@ -160,3 +160,28 @@ def test_the_trainer_moves_a_buffer_once_in_a_step_or_refuses_its_accumulation(c
     torch.testing.assert_close(ours, train(transformers.Trainer, 8))
     with pytest.raises(instep.UsageError, match=r"buffer factor(.|\n)*gradient_accumulation_steps=1"):
         run_here(cluster, lambda: train(instep.transformers.Trainer, 2, 4), folder="other", env=ALONE)
+
+
+class Centred(Annealed):
+    def forward(self, inputs):
+        loss = super().forward(inputs)["loss"]
+        self.factor.add_(inputs.square().mean())
+        return {"loss": loss}
+
+
+def centre(kind, size, **options):
+    settings = {"per_device_train_batch_size": size, "max_steps": 4, "learning_rate": 0.1, "optim": "sgd"}
+    settings |= {"train_sampling_strategy": "sequential", "use_cpu": True, "save_strategy": "no"}
+    arguments, rows = transformers.TrainingArguments(str(out()), **settings), [{"inputs": row} for row in ROWS]
+    loss = kind(model := Centred(), arguments, train_dataset=rows, **options).train().training_loss
+    return [loss, model.factor.item(), *model.weight.flatten().tolist()]
+
+
+def centre_three_batches():
+    log("end", numbers=centre(instep.transformers.Trainer, 2, global_batch=6))
+
+
+def test_the_trainer_takes_a_buffers_mean_over_the_batches_and_not_over_the_workers(cluster, monkeypatch):
+    ends = run_on_two(cluster, centre_three_batches)
+    monkeypatch.setenv("LOCAL_RANK", ALONE["LOCAL_RANK"])
+    assert [it.numbers for it in ends] == [pytest.approx(centre(transformers.Trainer, 6), abs=1e-5)] * 2
