@@ -6,6 +6,7 @@ from unittest import mock
 
 import lightning
 import pytest
+from lightning.pytorch.callbacks import EarlyStopping
 from lightning.pytorch.loggers import CSVLogger
 from lightning.pytorch.utilities import rank_zero_only
 from torch.utils.data import DataLoader, DistributedSampler
@@ -145,3 +146,12 @@ def test_validate_first_validates_the_first_weights_once(cluster):
     first, *_ = csv.DictReader((out() / "logs/metrics.csv").read_text().splitlines())
     assert saved == [0, 4, 4, 8]
     assert (first["step"], float(first["val"])) == ("0", pytest.approx(Line().training_step(ROWS).item()))
+
+
+def test_early_stopping_does_not_count_validate_first(cluster):
+    class Module(Line):
+        def validation_step(self, batch):
+            self.log("val", 20.0 - self.global_step if self.global_step else 1.0)
+
+    options = {"strategy": InstepStrategy(validate_first=True), "val_check_interval": 0.5}
+    assert run_here(cluster, lambda: fit(Module(), EarlyStopping("val", patience=2), **options).global_step) == 12
