@@ -123,6 +123,22 @@ def test_a_restart_does_not_set_a_buffer_or_freeze_a_layer_again(cluster, hook):
     torch.testing.assert_close(run_here(cluster, lambda: run("lives")), run("lives", is_stock=True))
 
 
+def test_a_program_that_gains_on_apply_replays_the_earlier_steps_without_it(cluster):
+    class Module(Student):
+        def on_train_batch_start(self, *_):
+            if self.global_step == 6 and first_to("kill") and self.trainer.strategy.job.flush():
+                raise Killed
+
+    class Late(Student):
+        def on_train_batch_end(self, *_):
+            if self.global_step > 6:
+                self.follow("late")
+
+    stock = fit(Late("late"), size=8, max_epochs=2, is_stock=True).lightning_module.numbers()
+    assert run_here(cluster, lambda: fit_as_ranks(Module(None))) is None
+    assert run_here(cluster, lambda: teach_in_on_apply(Module("on_apply"))) == pytest.approx(stock, abs=1e-6)
+
+
 def teach_and_lose_the_idle_one():
     class Module(Student):
         def on_train_epoch_end(self):
