@@ -6,7 +6,7 @@ The next save keeps that folder as the second newest, and deletes checkpoint-16.
 
 Right: one worker at a time saves, and checkpoints 16 and 20 are left (D191, D192).
 
-Cause: `save_in_job` in _trainers/saving.py returns in silence when the job has gone on, and that worker stays the
+Cause: `_try_save` in _trainers/saving.py returns in silence when the job has gone on, and that worker stays the
 writer for the rest of its step's callbacks.
 
 Control: the callback adds nothing.

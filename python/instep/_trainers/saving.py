@@ -4,8 +4,11 @@ import contextlib
 import random
 import threading
 import time
+import warnings
 from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
+from .._errors import Error
 from .drafts import Draft, Folder
 from .members import Members, call_site
 
@@ -29,14 +32,62 @@ def _fill(draft: Draft, write: Write) -> Sequence[str]:
         return []
 
 
-def save_in_job(members: Members, step: int, url: str, write: Write) -> None:
-    """Saves nothing if the job has gone past this step, since its members have then saved it."""
-    folder, name = Folder(url), call_site()
+class _Save(NamedTuple):
+    name: str
+    url: str
+    write: Write
+    then: Callable[[], object]
+
+
+class SavesInJob:
+    """Only a confirmed state is saved. A sole survivor's is confirmed before the next step, so its saves wait for that.
+
+    They keep their order, so no checkpoint is deleted before its successor is there.
+    """
+
+    def __init__(self, members: Members) -> None:
+        self._members = members
+        self._step = 0
+        self._waiting: list[_Save] = []
+
+    def save(self, step: int, url: str, write: Write, then: Callable[[], object]) -> None:
+        """`then` follows once the files are there."""
+        self._step = step
+        self._waiting.append(_Save(call_site(), url, write, then))
+        self._save_waiting()
+
+    def follow(self, step: int, *, has_taken_it: bool) -> None:
+        """For each attempt after this step. A worker that has missed it leaves the earlier saves to the others."""
+        if step == self._step:
+            self._save_waiting()
+        elif self._waiting:
+            if has_taken_it:
+                warnings.warn(self._describe_waiting(), stacklevel=1)
+            self._waiting.clear()
+
+    def check_all_saved(self) -> None:
+        if self._waiting:
+            raise Error(f"{self._describe_waiting()}\nhint: run the program again, which repeats that step's end")
+
+    def _describe_waiting(self) -> str:
+        return (
+            f"the checkpoint of step {self._step} in {self._waiting[0].url} may be missing, since no hash has "
+            "confirmed this worker's state"
+        )
+
+    def _save_waiting(self) -> None:
+        while self._waiting and _try_save(self._members, self._step, self._waiting[0]):
+            self._waiting.pop(0).then()
+
+
+def _try_save(members: Members, step: int, save: _Save) -> bool:
+    """Returns whether it is done. So it is if the job has gone past this step, since its members have then saved it."""
+    folder = Folder(save.url)
 
     def write_draft() -> tuple[str, Sequence[str]]:
         draft = Draft.create(folder, step)
         drafts.callback(draft.remove)
-        return draft.name, _fill(draft, write)
+        return draft.name, _fill(draft, save.write)
 
     def publish() -> bool:
         draft = Draft(folder, written)
@@ -45,11 +96,15 @@ def save_in_job(members: Members, step: int, url: str, write: Write) -> None:
         draft.remove()
         return is_published
 
-    while members.has_newest_state():
+    while members.has_confirmed_state():
+        members.ask_position()
+        if members.is_behind():
+            return True
         with contextlib.ExitStack() as drafts:
-            written, obsolete = members.once(f"write {name}", write_draft)
+            written, obsolete = members.once(f"write {save.name}", write_draft)
             if members.once(f"publish {written}", publish):
-                return
+                return True
+    return False
 
 
 class SavesAfterJob:

@@ -162,10 +162,12 @@ def save_checkpoint(trainer: Any, run: Run, save_stock: Callable[[], None]) -> N
         best = _checkpoint_in(folder, state.best_global_step)
         return best if state.best_global_step and os.path.exists(best) else state.best_model_checkpoint
 
-    run.save(folder, write)
-    state.best_model_checkpoint = run.members.once("best checkpoint", find_best)
-    if trainer.args.push_to_hub and not run.members.is_behind():
-        trainer._push_from_checkpoint(_checkpoint_in(folder, state.global_step))
+    def note_saved() -> None:
+        state.best_model_checkpoint = run.members.once("best checkpoint", find_best)
+        if trainer.args.push_to_hub and not run.members.is_behind():
+            trainer._push_from_checkpoint(_checkpoint_in(folder, state.global_step))
+
+    run.save(folder, write, note_saved)
 
 
 def recall_best(trainer: Any, run: Run) -> bool:

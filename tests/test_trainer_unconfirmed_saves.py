@@ -1,0 +1,78 @@
+"""A checkpoint is due while `flush` can't confirm the state, as on a sole survivor or in a dispute."""
+
+import contextlib
+from pathlib import Path
+from unittest import mock
+
+import pytest
+import torch
+import transformers
+from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
+
+import instep.torch
+import instep.transformers
+from in_process import run_here
+from instep._trainers.run import Run
+from test_trainers_together import Line, fit, in_the_clusters_folder, out, steps_in  # noqa: F401
+from test_transformers import ALONE, make_trainer
+
+pytestmark = pytest.mark.timeout(900)
+
+
+@contextlib.contextmanager
+def unconfirmed(step, attempts):
+    """`flush` fails after this step, until so many attempts at the next have been offered."""
+    offers = []
+
+    def flush(job, stock=instep.torch.Job.flush):
+        return stock(job) and (job.applied != step or len(offers) > attempts)
+
+    def between_steps(run, is_writer, stock=Run._between_steps):
+        offers.extend([step] * (run.job.applied == step))
+        stock(run, is_writer)
+
+    with mock.patch.object(instep.torch.Job, "flush", flush), mock.patch.object(Run, "_between_steps", between_steps):
+        yield
+
+
+class BestAtStep8(Line):
+    def validation_step(self, batch):
+        self.log("val", abs(self.global_step - 8.0))
+
+
+def test_the_checkpoint_of_an_early_stop_is_saved_once_it_is_confirmed(cluster):
+    best = ModelCheckpoint(out() / "best", "{step}", "val")
+    with unconfirmed(8, 1):
+        run_here(cluster, lambda: fit(BestAtStep8(), best, EarlyStopping("val", stopping_threshold=1)))
+    assert steps_in(out() / "best") == {Path(best.best_model_path).name: 8}
+
+
+def test_a_checkpoint_that_is_never_confirmed_is_missed_aloud_and_replaces_none(cluster):
+    with unconfirmed(8, 9), pytest.warns(UserWarning, match="checkpoint of step 8 in .*best may be missing"):
+        run_here(cluster, lambda: fit(BestAtStep8(), ModelCheckpoint(out() / "best", "{step}", "val")))
+    assert steps_in(out() / "best") == {"step=4.ckpt": 4}
+
+
+def test_fit_does_not_return_without_its_last_checkpoint(cluster):
+    def run():
+        return fit(Line(), ModelCheckpoint(out() / "last", "{step}"), max_epochs=1)
+
+    with unconfirmed(4, 9), pytest.raises(instep.Error, match="checkpoint of step 4"):
+        run_here(cluster, run)
+    run_here(cluster, run)
+    assert steps_in(out() / "last") == {"step=4.ckpt": 4}
+
+
+def test_the_trainer_ends_with_a_best_model_that_was_confirmed_late(cluster):
+    def train(kind):
+        settings = {"max_steps": 2, "eval_steps": 1, "save_steps": 1, "warmup_steps": 0, "save_total_limit": 1}
+        settings |= {"load_best_model_at_end": True, "metric_for_best_model": "step"}
+        trainer = make_trainer(kind, out() / kind.__module__, settings)
+        trainer.compute_metrics = lambda _: {"step": trainer.state.global_step}
+        trainer.train()
+        return Path(trainer.state.best_model_checkpoint).name, trainer.model.state_dict()
+
+    with unconfirmed(2, 1):
+        name, weights = run_here(cluster, lambda: train(instep.transformers.Trainer), env=ALONE)
+    assert name == "checkpoint-2"
+    torch.testing.assert_close(weights, train(transformers.Trainer)[1], atol=1e-4, rtol=0)
