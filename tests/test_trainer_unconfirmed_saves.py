@@ -11,9 +11,11 @@ from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
 
 import instep.torch
 import instep.transformers
+from harness import log
 from in_process import run_here
 from instep._trainers.run import Run
-from test_trainers_together import Line, fit, in_the_clusters_folder, out, steps_in  # noqa: F401
+from instep.lightning import InstepStrategy
+from test_trainers_together import Line, die_once, fit, in_the_clusters_folder, out, run_on_two, steps_in  # noqa: F401
 from test_transformers import ALONE, make_trainer
 
 pytestmark = pytest.mark.timeout(900)
@@ -61,6 +63,26 @@ def test_fit_does_not_return_without_its_last_checkpoint(cluster):
         run_here(cluster, run)
     run_here(cluster, run)
     assert steps_in(out() / "last") == {"step=4.ckpt": 4}
+
+
+def lose_the_other_before_its_hash(step):
+    def on_apply(update):
+        if update.step == step and module.global_rank:
+            die_once()
+
+    module, best = BestAtStep8(), ModelCheckpoint(out() / "best", "{step}", "val", save_last=True)
+    fit(module, best, strategy=InstepStrategy(on_apply=on_apply, local=[on_apply]))
+    log("end", best=Path(best.best_model_path).name)
+
+
+@pytest.mark.parametrize("step", [8, 12])
+@pytest.mark.parametrize("restarts", [0, 1])
+def test_a_sole_survivor_saves_its_checkpoints(cluster, step, restarts):
+    cluster.host(lose_the_other_before_its_hash, 2, {"step": step}, min_workers=1 + restarts, restarts=restarts).wait(
+        600
+    )
+    assert {it.best for it in cluster.events("end")} == {"step=8.ckpt"}
+    assert steps_in(out() / "best")["step=8.ckpt"] == 8
 
 
 def test_the_trainer_ends_with_a_best_model_that_was_confirmed_late(cluster):

@@ -1,7 +1,7 @@
 """A program's broadcasts after a step.
 
-A worker that joins for a later attempt at the next step calls those hooks alone. The leader may have forgotten the values
-by then, as when their writer was lost, so the members that have them offer them again.
+A worker that joins for a later attempt at the next step calls those hooks alone. The leader may have forgotten the
+values by then, as when their writer was lost, so the members that have them offer them again.
 """
 
 from collections.abc import Callable
