@@ -180,8 +180,8 @@ def test_the_trainer_moves_a_buffer_once_in_a_step_or_refuses_its_accumulation(c
 
 class Centred(Annealed):
     def forward(self, inputs):
-        loss = super().forward(inputs)["loss"]
-        self.factor.add_(inputs.square().mean())
+        loss = self.factor.item() * torch.nn.Linear.forward(self, inputs).square().mean()
+        self.factor.lerp_(inputs.square().mean(), 0.5)
         return {"loss": loss}
 
 

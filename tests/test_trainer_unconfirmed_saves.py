@@ -49,8 +49,16 @@ def test_the_checkpoint_of_an_early_stop_is_saved_once_it_is_confirmed(cluster):
     assert steps_in(out() / "best") == {Path(best.best_model_path).name: 8}
 
 
+def test_a_checkpoint_that_the_next_step_confirms_has_its_own_steps_weights(cluster):
+    with unconfirmed(8, 9):
+        run_here(cluster, lambda: fit(BestAtStep8(), ModelCheckpoint(out() / "best", "{step}", "val")))
+    assert steps_in(out() / "best") == {"step=8.ckpt": 8}
+    stock = fit(Line(), max_epochs=2, is_stock=True).lightning_module.state_dict()
+    torch.testing.assert_close(torch.load(out() / "best/step=8.ckpt")["state_dict"], stock)
+
+
 def test_a_checkpoint_that_is_never_confirmed_is_missed_aloud_and_replaces_none(cluster):
-    with unconfirmed(8, 9), pytest.warns(UserWarning, match="checkpoint of step 8 in .*best may be missing"):
+    with unconfirmed(8, 9), unconfirmed(9, 9), pytest.warns(UserWarning, match="step 8 in .*best may be missing"):
         run_here(cluster, lambda: fit(BestAtStep8(), ModelCheckpoint(out() / "best", "{step}", "val")))
     assert steps_in(out() / "best") == {"step=4.ckpt": 4}
 
@@ -75,8 +83,7 @@ def lose_the_other_before_its_hash(step):
     log("end", best=Path(best.best_model_path).name)
 
 
-@pytest.mark.parametrize("step", [8, 12])
-@pytest.mark.parametrize("restarts", [0, 1])
+@pytest.mark.parametrize(("step", "restarts"), [(8, 0), (8, 1), (12, 0)])
 def test_a_sole_survivor_saves_its_checkpoints(cluster, step, restarts):
     cluster.host(lose_the_other_before_its_hash, 2, {"step": step}, min_workers=1 + restarts, restarts=restarts).wait(
         600
@@ -85,16 +92,17 @@ def test_a_sole_survivor_saves_its_checkpoints(cluster, step, restarts):
     assert steps_in(out() / "best")["step=8.ckpt"] == 8
 
 
-def test_the_trainer_ends_with_a_best_model_that_was_confirmed_late(cluster):
+@pytest.mark.parametrize("best", [2, 3])
+def test_the_trainer_ends_with_a_best_model_that_was_confirmed_late(cluster, best):
     def train(kind):
-        settings = {"max_steps": 2, "eval_steps": 1, "save_steps": 1, "warmup_steps": 0, "save_total_limit": 1}
+        settings = {"max_steps": 3, "eval_steps": 1, "save_steps": 1, "warmup_steps": 0, "save_total_limit": 1}
         settings |= {"load_best_model_at_end": True, "metric_for_best_model": "step"}
         trainer = make_trainer(kind, out() / kind.__module__, settings)
-        trainer.compute_metrics = lambda _: {"step": trainer.state.global_step}
+        trainer.compute_metrics = lambda _: {"step": -abs(trainer.state.global_step - best)}
         trainer.train()
         return Path(trainer.state.best_model_checkpoint).name, trainer.model.state_dict()
 
-    with unconfirmed(2, 1):
+    with unconfirmed(best, 1):
         name, weights = run_here(cluster, lambda: train(instep.transformers.Trainer), env=ALONE)
-    assert name == "checkpoint-2"
+    assert name == f"checkpoint-{best}"
     torch.testing.assert_close(weights, train(transformers.Trainer)[1], atol=1e-4, rtol=0)

@@ -11,7 +11,7 @@ import os
 import re
 import shutil
 import uuid
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import Any
 
 import fsspec
@@ -100,12 +100,15 @@ class Draft:
             elif self.touched() is not None:
                 self._files.pipe_file(f"{self._path}/{_MARK}", b"")
 
-    def publish(self, obsolete: Sequence[str]) -> bool:
-        """Moves the contents into place, and deletes these names there. Returns `False` if it was taken away."""
+    def publish(self, obsolete: Sequence[str], spared: Container[str] = ()) -> bool:
+        """Moves the contents into place, and deletes these names there. Returns `False` if it was taken away.
+
+        `spared` names this worker's other drafts.
+        """
         if self.touched() is None:
             return False
         for other in self._folder.drafts():
-            if other.name != self.name and other.step <= self.step:
+            if other.name != self.name and other.name not in spared and other.step <= self.step:
                 self._delete(other.name)
         try:
             if self._folder.is_local:

@@ -40,15 +40,20 @@ class _Save(NamedTuple):
 
 
 class SavesInJob:
-    """Only a confirmed state is saved. A sole survivor's is confirmed before the next step, so its saves wait for that.
+    """Only a confirmed state is published. Until then the saves wait, in their order, so that none deletes too early.
 
-    They keep their order, so no checkpoint is deleted before its successor is there.
+    A sole survivor's state, or one in a dispute, may be confirmed only by the next step. So the writer keeps drafts of
+    it, which stand if it takes that step and is confirmed without having loaded another state.
     """
 
-    def __init__(self, members: Members) -> None:
+    def __init__(self, members: Members, count_loads: Callable[[], int]) -> None:
         self._members = members
+        self._count_loads = count_loads
         self._step = 0
         self._waiting: list[_Save] = []
+        self._drafts: list[tuple[Draft, Sequence[str]]] = []
+        """For each of those, with the names that it deletes."""
+        self._loads_at_drafts = 0
 
     def save(self, step: int, url: str, write: Write, then: Callable[[], object]) -> None:
         """`then` follows once the files are there."""
@@ -56,16 +61,26 @@ class SavesInJob:
         self._waiting.append(_Save(call_site(), url, write, then))
         self._save_waiting()
 
-    def follow(self, step: int, *, has_taken_it: bool) -> None:
+    def before_hooks(self, step: int, *, has_taken_it: bool, is_writer: bool) -> None:
         """For each attempt after this step. A worker that has missed it leaves the earlier saves to the others."""
         if step == self._step:
             self._save_waiting()
         elif self._waiting:
-            if has_taken_it:
+            if has_taken_it and is_writer and not self._publish_drafts():
                 warnings.warn(self._describe_waiting(), stacklevel=1)
+            self._remove_drafts()
             self._waiting.clear()
 
+    def after_hooks(self, *, is_writer: bool) -> None:
+        if self._waiting and is_writer and not self._has_drafts():
+            self._remove_drafts()
+            self._loads_at_drafts = self._count_loads()
+            for save in self._waiting:
+                draft = Draft.create(Folder(save.url), self._step)
+                self._drafts.append((draft, _fill(draft, save.write)))
+
     def check_all_saved(self) -> None:
+        self._remove_drafts()
         if self._waiting:
             raise Error(f"{self._describe_waiting()}\nhint: run the program again, which repeats that step's end")
 
@@ -77,7 +92,26 @@ class SavesInJob:
 
     def _save_waiting(self) -> None:
         while self._waiting and _try_save(self._members, self._step, self._waiting[0]):
+            self._remove_drafts()
             self._waiting.pop(0).then()
+
+    def _has_drafts(self) -> bool:
+        return len(self._drafts) == len(self._waiting) and self._loads_at_drafts == self._count_loads()
+
+    def _publish_drafts(self) -> bool:
+        if not (self._has_drafts() and self._members.has_confirmed_state()):
+            return False
+        self._members.ask_position()
+        own = {draft.name for draft, _ in self._drafts}
+        for save, (draft, obsolete) in zip(self._waiting, self._drafts, strict=True):
+            if self._members.is_behind() or not draft.publish(obsolete, spared=own):
+                return False
+            save.then()
+        return True
+
+    def _remove_drafts(self) -> None:
+        while self._drafts:
+            self._drafts.pop()[0].remove()
 
 
 def _try_save(members: Members, step: int, save: _Save) -> bool:
