@@ -10,6 +10,7 @@ from typing import NamedTuple
 
 from .._errors import Error
 from .drafts import Draft, Folder
+from .hooks import replaced
 from .members import Members, call_site
 
 Write = Callable[[str], Sequence[str] | None]
@@ -77,7 +78,8 @@ class SavesInJob:
             self._loads_at_drafts = self._count_loads()
             for save in self._waiting:
                 draft = Draft.create(Folder(save.url), self._step)
-                self._drafts.append((draft, _fill(draft, save.write)))
+                with replaced(self._members, "is_working_alone", True):
+                    self._drafts.append((draft, _fill(draft, save.write)))
 
     def check_all_saved(self) -> None:
         self._remove_drafts()
