@@ -77,6 +77,9 @@ def upgrade_of_a_fork_with_its_own_folder(lab):
     old, new = ["checkpoint-4", "checkpoint-8"], ["checkpoint-12", "checkpoint-16"]
     wanted = [new, []] if CONTROL else [old, new]
     expect(names == wanted, f"its folder and its subfolder have {names}")
+    entries = (path.name for inner in ("", "_fork-*/") for path in lab.folder.glob(f"own/{inner}*"))
+    others = [name for name in entries if not name.startswith(("checkpoint-", "_fork-"))]
+    expect(not others, f"they also have {others}")
 
 
 main(trainers_fork, lightnings_fork, upgrade_beside_a_later_checkpoint, upgrade_of_a_fork_with_its_own_folder)
