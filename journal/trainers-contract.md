@@ -86,6 +86,26 @@ If the writer died just before a program's `broadcast`, another worker's value t
 - The two examples, on a tiny model without dropout and with one of two workers killed, ended within 1e-7 of two ranks of DDP.
 - The differential test drew 111 cases for the two trainers with seed 325293, and 110 equalled the stock training. In the other, [a worker came after an early stop](bugs/joiner-after-an-early-stop.md) and waited, which is an older bug.
 
+## What an independent review then found
+| the script | what happened | the rule now |
+| --- | --- | --- |
+| broadcasts in `on_validation_end`, and loses a worker in the next step | Each replacement failed with "rank 0 was lost", until no restart was left. A process without a batch wraps its hooks, which changed the call's name. The leader also forgets a value once its writer is lost. | The wrapper is no part of the name, and members offer their broadcasts again to each new membership. |
+| moves a buffer in `on_before_zero_grad` | A worker with four ranks' batches moved it by a quarter. | The later batches repeat the first one's move. Calling the hook for each would move an average in a variable four times. |
+| keeps a mean of the data in a buffer, under the Trainer | Three batches on two workers gave 0.47 for 0.33. | A worker's weight is its number of batches, as under Lightning. |
+| has `validate_first` and `EarlyStopping` | A good baseline stopped it at step 4 of 12. | Monitoring callbacks don't see that validation. |
+| moves its average to `on_apply`, in a job that 594fb2cb had saved | The replay ran the new function, and got `StateMismatch`. | Each step says whether it had one. |
+| is due to save while `flush` returns `False` | The save was skipped in silence, and the callback kept the missing file as its best. | The save waits. |
+
+For the last, four options were weighed.
+
+| option | verdict |
+| --- | --- |
+| Save the unconfirmed state. | It may be a drifted one. Not built. |
+| Fail, so that the next process repeats the step's end. | A sole survivor may hold the only state. Chosen only for a finished job. |
+| Try again at each attempt at the next step. | Built first. It is enough after an early stop, but a real survivor's `flush` stayed `False` even after its replay. |
+| **Also keep drafts, and publish them if the next step confirms the state without a load.** | Chosen. |
+
 ## What is left
+- If the writer is lost between that next step and the renaming of its drafts, the checkpoint is missing, and only a later load of it says so.
 - A variable or a callback's attribute that a batch's hook updates counts one process's batches. Nothing tells it from one that is meant to.
 - [3905](bugs/3905-train-mode-from-a-first-hook-is-refused.md) and [4225](bugs/4225-wrapped-training-step-refuses-a-callback.md) are needless refusals with another cause, and are still open.
