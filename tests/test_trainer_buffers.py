@@ -55,7 +55,7 @@ def fit_as_ranks(module, size=4, **options):
     return fit(module, size=size, max_epochs=2, strategy=strategy, accumulate_grad_batches=1).lightning_module.numbers()
 
 
-@pytest.mark.parametrize("hook", ["on_train_batch_start", "training_step"])
+@pytest.mark.parametrize("hook", ["on_train_batch_start", "training_step", "on_before_zero_grad"])
 def test_a_worker_with_several_ranks_batches_moves_a_buffer_once(cluster, hook):
     assert run_here(cluster, lambda: fit_as_ranks(Student(hook), size=2)) == stock_numbers(hook)
 
@@ -123,6 +123,22 @@ def test_a_restart_does_not_set_a_buffer_or_freeze_a_layer_again(cluster, hook):
     torch.testing.assert_close(run_here(cluster, lambda: run("lives")), run("lives", is_stock=True))
 
 
+def test_a_program_that_gains_on_apply_replays_the_earlier_steps_without_it(cluster):
+    class Module(Student):
+        def on_train_batch_start(self, *_):
+            if self.global_step == 6 and first_to("kill") and self.trainer.strategy.job.flush():
+                raise Killed
+
+    class Late(Student):
+        def on_train_batch_end(self, *_):
+            if self.global_step > 6:
+                self.follow("late")
+
+    stock = fit(Late("late"), size=8, max_epochs=2, is_stock=True).lightning_module.numbers()
+    assert run_here(cluster, lambda: fit_as_ranks(Module(None))) is None
+    assert run_here(cluster, lambda: teach_in_on_apply(Module("on_apply"))) == pytest.approx(stock, abs=1e-6)
+
+
 def teach_and_lose_the_idle_one():
     class Module(Student):
         def on_train_epoch_end(self):
@@ -160,3 +176,28 @@ def test_the_trainer_moves_a_buffer_once_in_a_step_or_refuses_its_accumulation(c
     torch.testing.assert_close(ours, train(transformers.Trainer, 8))
     with pytest.raises(instep.UsageError, match=r"buffer factor(.|\n)*gradient_accumulation_steps=1"):
         run_here(cluster, lambda: train(instep.transformers.Trainer, 2, 4), folder="other", env=ALONE)
+
+
+class Centred(Annealed):
+    def forward(self, inputs):
+        loss = self.factor.item() * torch.nn.Linear.forward(self, inputs).square().mean()
+        self.factor.lerp_(inputs.square().mean(), 0.5)
+        return {"loss": loss}
+
+
+def centre(kind, size, **options):
+    settings = {"per_device_train_batch_size": size, "max_steps": 4, "learning_rate": 0.1, "optim": "sgd"}
+    settings |= {"train_sampling_strategy": "sequential", "use_cpu": True, "save_strategy": "no"}
+    arguments, rows = transformers.TrainingArguments(str(out()), **settings), [{"inputs": row} for row in ROWS]
+    loss = kind(model := Centred(), arguments, train_dataset=rows, **options).train().training_loss
+    return [loss, model.factor.item(), *model.weight.flatten().tolist()]
+
+
+def centre_three_batches():
+    log("end", numbers=centre(instep.transformers.Trainer, 2, global_batch=6))
+
+
+def test_the_trainer_takes_a_buffers_mean_over_the_batches_and_not_over_the_workers(cluster, monkeypatch):
+    ends = run_on_two(cluster, centre_three_batches)
+    monkeypatch.setenv("LOCAL_RANK", ALONE["LOCAL_RANK"])
+    assert [it.numbers for it in ends] == [pytest.approx(centre(transformers.Trainer, 6), abs=1e-5)] * 2
