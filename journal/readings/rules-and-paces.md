@@ -18,6 +18,7 @@ The trainers' replacements have [a page of their own](trainers-contract.md).
 | --- | --- |
 | `e03fb52c`, `997dc0ee` | As strict. They demand the refusal, and the control follows its hint on two workers. |
 | `46a7471e`, `451ae86d`, `afcc9613`, `1086d8dd`, `df82f6b8` | As strict. Each follows the hint, and then demands the same items. `index` is no longer asked for steps before a job's checkpoint, which that job has not seen. |
+| `51741d61` | Stricter. It only adds a check. |
 | `97dd0256`, `b4857cc9` | Stricter. An expected failure became a refusal that is followed to the right result. |
 | `55c12224` | It demands less of the product, on purpose: a loop that sets a number of the extra state ran before, and is refused now. The changelog has the upgrade step. |
 | `5edf1e2b`, `d0a68f9c` | As strict, for programs that have taken the upgrade step. One error became the right result. |
