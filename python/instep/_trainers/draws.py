@@ -1,6 +1,5 @@
 """The orders that a sampler of the program's own gives, with one draw for each epoch."""
 
-import contextlib
 import hashlib
 import itertools
 import random
@@ -51,17 +50,12 @@ class Draw:
         self._later: list[Any] = []
         self.first = self._draw(FIRST_PIECE)
 
-    @contextlib.contextmanager
-    def _with_own_generators(self) -> Iterator[None]:
+    def _draw(self, count: int) -> Any:
         before = _exchange_generators(*self._generators)
         try:
-            yield
+            piece = np.fromiter(itertools.islice(self._indices, min(count, self._most - self._count)), np.int64)
         finally:
             self._generators = _exchange_generators(*before)
-
-    def _draw(self, count: int) -> Any:
-        with self._with_own_generators():
-            piece = np.fromiter(itertools.islice(self._indices, min(count, self._most - self._count)), np.int64)
         self._count += len(piece)
         if len(piece) < count:
             self._most = self._count

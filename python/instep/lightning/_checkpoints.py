@@ -173,8 +173,7 @@ class Checkpoints:
         def is_free(path: str) -> bool:
             if any(each.monitor and path in each.best_k_models for each in self._callbacks):
                 return False
-            stamp = _read_stamp(callback._fs, path)
-            return stamp.job == self._run.members.job_id if stamp else not callback._fs.exists(path)
+            return not self._is_another_jobs(callback, path)
 
         first: str = stock(metrics, *args, **kwargs)
         if args or kwargs:
@@ -236,11 +235,9 @@ class Checkpoints:
     def _is_taken(self, callback: Any, counts_versions: bool, path: str, _: object) -> bool:
         """A callback that counts no versions writes over any file, but in a fork only over the fork's own."""
 
-        def is_another_jobs() -> bool:
-            stamp = _read_stamp(callback._fs, path)
-            return stamp.job != self._run.members.job_id if stamp else bool(callback._fs.exists(path))
-
         def look() -> bool:
+            if not counts_versions:
+                return self._is_another_jobs(callback, path)
             stamp = _read_stamp(callback._fs, path)
             if stamp and (stamp.job, stamp.decision) == (self._run.members.job_id, _ON_EXCEPTION):
                 return any(path == other.last_model_path for other in self._callbacks if other is not callback)
@@ -248,9 +245,11 @@ class Checkpoints:
             is_repeated = stamp is not None and (stamp.is_by(callback) or not stamp.role)
             return not is_repeated and bool(callback._fs.exists(path))
 
-        if not counts_versions:
-            return self._run.is_fork and bool(self._run.members.once(f"exists {path}", is_another_jobs))
-        return bool(self._run.members.once(f"exists {path}", look))
+        return (counts_versions or self._run.is_fork) and bool(self._run.members.once(f"exists {path}", look))
+
+    def _is_another_jobs(self, callback: Any, path: str) -> bool:
+        stamp = _read_stamp(callback._fs, path)
+        return stamp.job != self._run.members.job_id if stamp else bool(callback._fs.exists(path))
 
     def _remove(self, callback: Any, stock: Any, trainer: Any, path: str) -> None:
         """Lightning keeps to its `dirpath` only on a local disk."""
