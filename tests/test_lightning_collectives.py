@@ -13,6 +13,7 @@ import instep
 from harness import log
 from in_process import run_here
 from instep._trainers import meeting
+from instep._trainers.run import Run
 from instep.lightning import InstepStrategy
 from test_trainers_together import ROWS, Line, die_once, fit, in_the_clusters_folder, run_on_two  # noqa: F401
 
@@ -125,6 +126,28 @@ def count_samples():
 def test_logged_counts_have_each_sample_once_through_a_kill(cluster):
     wanted = {"trained": 32, "validated": 32, "share": 1, "unshared": 5}
     assert [(it.metrics, it.sizes) for it in run_on_two(cluster, count_samples)] == [(wanted, [1])] * 2
+
+
+def count_on_one_worker_and_lose_it():
+    class Module(Line):
+        def training_step(self, batch):
+            if batch.equal(ROWS[12:16]):
+                self.log("rare", 4.0, on_step=False, on_epoch=True, reduce_fx="sum")
+            self.log("trained", 4.0, on_step=False, on_epoch=True, reduce_fx="sum")
+            return super().training_step(batch)
+
+    def between_steps(run, is_writer, stock=Run._between_steps):
+        if run.job.applied == 2 and run.job.flush() and not is_writer:
+            die_once()
+        stock(run, is_writer)
+
+    with mock.patch.object(Run, "_between_steps", between_steps):
+        metrics = fit(Module(), max_epochs=1).callback_metrics
+    log("end", sums=[float(metrics.get(name, 0)) for name in ("rare", "trained")])
+
+
+def test_sums_under_different_names_have_a_worker_that_is_lost_just_after_the_step(cluster):
+    assert [it.sums for it in run_on_two(cluster, count_on_one_worker_and_lose_it)] == [[4, 32]] * 2
 
 
 @pytest.mark.parametrize("hook", ["on_train_batch_end", "on_train_epoch_end", "on_validation_epoch_end"])
