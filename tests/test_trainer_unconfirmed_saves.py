@@ -12,7 +12,8 @@ from lightning.pytorch.callbacks import EarlyStopping, ModelCheckpoint
 import instep.torch
 import instep.transformers
 from harness import log
-from in_process import run_here
+from in_process import Killed, run_here
+from instep._trainers.drafts import Draft
 from instep._trainers.run import Run
 from instep.lightning import InstepStrategy
 from test_trainers_together import Line, die_once, fit, in_the_clusters_folder, out, run_on_two, steps_in  # noqa: F401
@@ -61,6 +62,24 @@ def test_a_checkpoint_that_is_never_confirmed_is_missed_aloud_and_replaces_none(
     with unconfirmed(8, 9), unconfirmed(9, 9), pytest.warns(UserWarning, match="step 8 in .*best may be missing"):
         run_here(cluster, lambda: fit(BestAtStep8(), ModelCheckpoint(out() / "best", "{step}", "val")))
     assert steps_in(out() / "best") == {"step=4.ckpt": 4}
+
+
+def test_a_checkpoint_whose_writer_is_lost_before_the_rename_is_missed_aloud_and_is_not_the_best(cluster):
+    def run():
+        return fit(BestAtStep8(), ModelCheckpoint(out() / "best", "{step}", "val")).checkpoint_callback
+
+    def publish(draft, *args, stock=Draft.publish, **options):
+        if draft.step == 8:
+            raise Killed
+        return stock(draft, *args, **options)
+
+    with unconfirmed(8, 9), mock.patch.object(Draft, "publish", publish):
+        assert run_here(cluster, run) is None
+    with pytest.warns(UserWarning) as caught:
+        assert run_here(cluster, run).best_model_path == ""
+    for words in "checkpoint of step 8 in", "step=8.ckpt, is missing":
+        assert sum(words in str(it.message) for it in caught) == 1
+    assert [it.name for it in (out() / "best").glob("*.ckpt")] == ["step=4.ckpt"]
 
 
 def test_fit_does_not_return_without_its_last_checkpoint(cluster):

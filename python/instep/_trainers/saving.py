@@ -44,7 +44,8 @@ class SavesInJob:
     """Only a confirmed state is published. Until then the saves wait, in their order, so that none deletes too early.
 
     A sole survivor's state, or one in a dispute, may be confirmed only by the next step. So the writer keeps drafts of
-    it, which stand if it takes that step and is confirmed without having loaded another state.
+    it, which stand if it takes that step and is confirmed without having loaded another state. That step carries
+    `warning`, so that a successor gives it if the writer is lost first.
     """
 
     def __init__(self, members: Members, count_loads: Callable[[], int]) -> None:
@@ -55,6 +56,8 @@ class SavesInJob:
         self._drafts: list[tuple[Draft, Sequence[str]]] = []
         """For each of those, with the names that it deletes."""
         self._loads_at_drafts = 0
+        self._settled: int | None = None
+        """The last step after which this worker has published the earlier saves, or has warned of them."""
 
     def save(self, step: int, url: str, write: Write, then: Callable[[], object]) -> None:
         """`then` follows once the files are there."""
@@ -62,15 +65,19 @@ class SavesInJob:
         self._waiting.append(_Save(call_site(), url, write, then))
         self._save_waiting()
 
-    def before_hooks(self, step: int, *, has_taken_it: bool, is_writer: bool) -> None:
-        """For each attempt after this step. A worker that has missed it leaves the earlier saves to the others."""
+    def before_hooks(self, step: int, warning: str, *, has_taken_it: bool, is_writer: bool) -> None:
+        """For each attempt after this step, whose `warning` is given unless this worker has published those saves."""
         if step == self._step:
             self._save_waiting()
         elif self._waiting:
-            if has_taken_it and is_writer and not self._publish_drafts():
-                warnings.warn(self._describe_waiting(), stacklevel=1)
+            warning = self.warning() if has_taken_it else warning
+            if has_taken_it and is_writer and self._publish_drafts():
+                self._settled = step
             self._remove_drafts()
             self._waiting.clear()
+        if warning and is_writer and step != self._settled:
+            self._settled = step
+            warnings.warn(warning, stacklevel=1)
 
     def after_hooks(self, *, is_writer: bool) -> None:
         if self._waiting and is_writer and not self._has_drafts():
@@ -84,12 +91,15 @@ class SavesInJob:
     def check_all_saved(self) -> None:
         self._remove_drafts()
         if self._waiting:
-            raise Error(f"{self._describe_waiting()}\nhint: run the program again, which repeats that step's end")
+            raise Error(f"{self.warning()}\nhint: run the program again, which repeats that step's end")
 
-    def _describe_waiting(self) -> str:
+    def warning(self) -> str:
+        """For the case that the waiting saves are never published. It is empty if none waits."""
+        if not self._waiting:
+            return ""
         return (
             f"the checkpoint of step {self._step} in {self._waiting[0].url} may be missing, since no hash has "
-            "confirmed this worker's state"
+            "confirmed its writer's state"
         )
 
     def _save_waiting(self) -> None:

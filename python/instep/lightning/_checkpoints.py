@@ -11,14 +11,16 @@ import json
 import os
 import pickletools
 import shutil
+import warnings
 import zipfile
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import torch
 from lightning.pytorch.callbacks import ModelCheckpoint
+from lightning.pytorch.plugins import TorchCheckpointIO
 
-from .._trainers.drafts import modified
+from .._trainers.drafts import Folder, modified
 from .._trainers.hooks import replaced
 from .._trainers.members import call_site
 from .._trainers.run import Run
@@ -196,6 +198,15 @@ class Checkpoints:
         """`on_train_end` may save a first last.ckpt, and comes too late for the workers to agree on its name."""
         for callback in self._callbacks:
             ModelCheckpoint.on_train_end(callback, self._trainer, self._trainer.lightning_module)
+
+    def forget_missing(self, io: object) -> None:
+        """A callback notes its best checkpoint before that is published. A program's own saving may put it anywhere."""
+        for callback in self._callbacks if type(io) is TorchCheckpointIO else ():
+            is_stock = type(callback)._save_checkpoint is ModelCheckpoint._save_checkpoint
+            folder, name = os.path.split(path := callback.best_model_path)
+            if is_stock and path and Folder(folder).modified(name) is None:
+                warnings.warn(f"the best checkpoint, {path}, is missing, so best_model_path is empty", stacklevel=1)
+                callback.best_model_path = ""
 
     def has_saved_before(self, callback: Any) -> bool:
         """Whether an earlier process has saved this step with this callback."""
