@@ -1052,6 +1052,24 @@ fn with_a_store_it_needs_no_operator_however_steps_are_saved_and_however_long_it
 }
 
 #[test]
+fn nor_does_it_if_the_snapshot_is_from_before_a_move_to_that_store() {
+    for kills_leader in [false, true] {
+        Setup { state_bytes: 16 << 30, timings: 2, ..with_store(2) }.play(|job| {
+            let store = job.new_store();
+            job.decide(DecisionKind::Store(Some(store.url())), false);
+            job.set_store_flag(Some(store));
+            apply_unconfirmed(job, true);
+            kill_the_others(job, 2);
+            if kills_leader {
+                job.kill_coordinator(0);
+                job.start_coordinator(0);
+            }
+            expect_healing(job);
+        });
+    }
+}
+
+#[test]
 fn the_state_of_a_survivor_that_waits_for_the_operator_outlasts_it_in_a_damaged_store() {
     with_store(3).play(|job| {
         apply_unconfirmed(job, false);

@@ -41,11 +41,13 @@ pub fn is_beyond_rebuilding(cx: &Context, downloads: &FailedDownloads) -> bool {
 pub fn lacks_saved_data(cx: &Context) -> bool {
     let commit = &cx.job.commit;
     let is_outdated = commit.snapshot.as_ref().is_none_or(|it| it.owner.generation != commit.id.generation);
-    let lacks_a_piece = match commit.store {
-        Some(_) => cx.store_health.has_faults(),
-        None => Protection::of(cx).copies == 0,
-    };
-    is_outdated || lacks_a_piece
+    match commit.store {
+        // The snapshot from before a move or a recovery is as good as any, once the store is seen to have it.
+        Some(_) => {
+            commit.snapshot.is_none() || cx.store_health.has_faults() || (is_outdated && !cx.store_health.is_listed())
+        }
+        None => is_outdated || Protection::of(cx).copies == 0,
+    }
 }
 
 /// Whether this host of a job without a store is away or has said goodbye. The pieces that go with it are no reason to believe
