@@ -27,7 +27,7 @@ A page after the first is repeated by itself, as a lookup is. A refusal of the f
 
 Reading the code for the same kind showed two more waits.
 - **A listing's age counted as its failure's.** After one error, a listing was "failing" until a whole further try had ended, and was at once old enough for an operator to give the store up. Now the time in which it goes on, while the store answers, doesn't count.
-- **The last hosts wait for a listing that began after their goodbye,** and gave up after 20 s without progress. That can be two listings, so they could exit with 1 on a sound store. With kept steps they now wait for twice the last listing's time more.
+- **The last hosts wait for a listing that began after their goodbye,** and gave up after 20 s without progress. That can be two listings, so they could exit with 1 on a sound store. With kept steps they now wait for twice the last listing's time more. A leader that has just taken over has no last listing, so they still exited with 1 if its first took over 20 s. It now counts the time that this one has taken so far, while the store answers.
 
 ## A versioned bucket
 Each object's versions are listed by its own name, 64 objects at a time. That is one more request for each object, at the price of its put. Skipping through the folder from name to name would take fewer

@@ -97,3 +97,13 @@ fn the_last_hosts_stay_for_a_listing_that_takes_longer_than_a_standstill() {
         assert!(job.ledger().finished && !job.has_logged("keep its disk"), "a host has given up");
     });
 }
+
+#[test]
+fn so_they_do_for_the_first_listing_of_a_leader_that_has_just_taken_over() {
+    Setup { last_step: Some(20), compute: secs(1), timings: 2, ..setup() }.play(|job| {
+        job.run_until_committed(17);
+        job.kill_coordinator(job.leader().unwrap());
+        run_with_listings_of(job, secs(25), |job| (0..3).any(|host| !job.is_running(host)));
+        assert!(job.ledger().finished && !job.has_logged("keep its disk"), "a host has given up");
+    });
+}

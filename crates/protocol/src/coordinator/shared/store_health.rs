@@ -64,6 +64,7 @@ struct Finding {
 pub struct StoreHealth {
     last_listing: Option<ListingStart>,
     last_listing_took: Duration,
+    first_listing_began: Option<Time>,
     /// This term has looked up every object that its fence needs.
     is_looked_up: bool,
     faults: BTreeMap<ObjectName, Finding>,
@@ -89,8 +90,10 @@ impl StoreHealth {
         self.last_listing
     }
 
-    pub fn last_listing_took(&self) -> Duration {
-        self.last_listing_took
+    /// How long the last listing took. A new leader knows only how long its first has taken so far, if that `is_going_on`.
+    pub fn listing_time(&self, now: Time, is_going_on: bool) -> Duration {
+        let first = self.first_listing_began.filter(|_| is_going_on && self.last_listing.is_none());
+        first.map_or(self.last_listing_took, |began| now.saturating_sub(began))
     }
 
     /// Whether this term knows which of the needed objects are there, from a listing of all objects or of those alone.
@@ -128,6 +131,10 @@ impl StoreHealth {
 
     pub fn take_news(&mut self) -> Vec<String> {
         std::mem::take(&mut self.news)
+    }
+
+    pub fn handle_listing_begun(&mut self, now: Time) {
+        self.first_listing_began.get_or_insert(now);
     }
 
     pub fn handle_listed(&mut self, now: Time, start: ListingStart) {

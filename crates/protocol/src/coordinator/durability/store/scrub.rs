@@ -90,6 +90,7 @@ impl Scrub {
             let start = ListingStart { at: cx.now, decision: cx.decisions.current().map(|decision| decision.id) };
             self.listing = Some((start, cx.committed.clone()));
             self.restoring.handle_listing_begun();
+            cx.store_health.handle_listing_begun(cx.now);
             cx.call_store(&url, StoreRequest::ListObjects);
             // Only once, so that a fence that gives errors does not hold up the next listing.
             cx.call_store_once(&url, read_fence);

@@ -65,7 +65,13 @@ pub fn awaits_listing(cx: &Context) -> bool {
 /// How long that may take for the kept steps' sake: the rest of the listing under way, and then a whole one.
 pub fn time_to_list_kept_steps(cx: &Context) -> Duration {
     let has_kept_steps = kept::older(&cx.committed).next().is_some();
-    if has_kept_steps && awaits_listing(cx) { 2 * cx.store_health.last_listing_took() } else { Duration::ZERO }
+    let is_going_on =
+        cx.store_calls.is_pending(|it| *it == StoreRequest::ListObjects) && !cx.store_calls.is_failing(cx.now);
+    if has_kept_steps && awaits_listing(cx) {
+        2 * cx.store_health.listing_time(cx.now, is_going_on)
+    } else {
+        Duration::ZERO
+    }
 }
 
 /// A read of the newest commit record.
