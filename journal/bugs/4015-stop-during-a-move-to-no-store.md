@@ -14,6 +14,8 @@ Status: fixed.
 
 **A leader that is lost just then.** If it had sent the closing record, and the hosts had not heard of that, a host with a notice still left without asking for its disk. So the leader now first tells every host to keep its disk,
 and sends the record only once their heartbeats acknowledge that. It tells them while the copies are made, so the move takes no longer, unless a host is silent: that is awaited for up to 10 s. The leader takes it back if the move is called off.
-A host keeps this in memory only. One that is restarted and then leaves before it has heard any leader knows only its disk's record, and the manual's advice to keep the old store until the command has succeeded covers that.
 
-**Test.** Scenario 4108 in tests/attacks, and crates/sim/tests/scripts/end_during_a_move.rs. The scripts with a held closing record, with a lost leader and with an overtaken move fail without the fix.
+**A host that is restarted meanwhile.** It had that in memory only, and so left without asking for its disk if it heard no leader. It now marks its disk with the empty file `keep-this-disk`, and acknowledges once that is synced, or after 3 s if the disk hangs.
+Any later leader has the mark taken off, and an earlier version ignores it. Asking for every disk that has pieces and hears no leader would have needed no file, but with a store every disk has pieces, as a cache.
+
+**Test.** Scenario 4108 in tests/attacks, and crates/sim/tests/scripts/end_during_a_move.rs. The scripts with a held closing record, with a lost leader, with restarted hosts and with an overtaken move fail without the fix.

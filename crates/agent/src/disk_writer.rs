@@ -65,6 +65,7 @@ struct Room {
 enum WitnessWrite {
     Record(Arc<CommitRecord>),
     OlderRecord(Option<Arc<CommitRecord>>),
+    KeepMark(bool),
     Promise(Ballot),
     Reserve(Box<KeptReserve>),
 }
@@ -218,6 +219,10 @@ impl DiskWriter {
         self.witness.send(WitnessWrite::OlderRecord(record)).ok();
     }
 
+    pub fn save_keep_mark(&self, is_set: bool) {
+        self.witness.send(WitnessWrite::KeepMark(is_set)).ok();
+    }
+
     pub fn keep_reserve(&self, reserve: Box<KeptReserve>) {
         self.witness.send(WitnessWrite::Reserve(reserve)).ok();
     }
@@ -253,6 +258,7 @@ fn write_for_witness(disk: &Disk, event_sender: &EventSender, writes: mpsc::Rece
         let outcome = match &write {
             WitnessWrite::Record(record) => disk.save_record(record),
             WitnessWrite::OlderRecord(record) => disk.save_older_record(record.clone()),
+            WitnessWrite::KeepMark(is_set) => disk.save_keep_mark(*is_set),
             WitnessWrite::Promise(ballot) => disk.save_promise(*ballot),
             WitnessWrite::Reserve(reserve) => disk.save_reserve(reserve),
         };
@@ -263,6 +269,7 @@ fn write_for_witness(disk: &Disk, event_sender: &EventSender, writes: mpsc::Rece
         event_sender.post(match write {
             WitnessWrite::Record(record) => Event::RecordSaved(record.id, was_saved),
             WitnessWrite::Promise(ballot) => Event::PromiseSaved(ballot, was_saved),
+            WitnessWrite::KeepMark(_) => Event::KeepMarkSaved,
             WitnessWrite::Reserve(_) => Event::ReserveKept,
             WitnessWrite::OlderRecord(_) => continue,
         });

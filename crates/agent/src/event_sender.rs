@@ -53,6 +53,7 @@ pub enum Event {
     PutDropped,
     RecordSaved(RecordId, bool),
     PromiseSaved(Ballot, bool),
+    KeepMarkSaved,
     ReserveKept,
     StoreChecked(ObjectName, Result<(), String>),
     DiskProbed(bool),

@@ -101,6 +101,7 @@ impl Site {
         let name = format!("host-{}", id.disk);
         let contents = DiskContents {
             older_record: None,
+            has_keep_mark: false,
             record: disk.record.clone(),
             promised: disk.promised,
             reserve: None,

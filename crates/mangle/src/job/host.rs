@@ -78,6 +78,7 @@ impl Agent {
         let contents = DiskContents {
             record: disk.record.clone(),
             older_record: None,
+            has_keep_mark: false,
             promised: disk.promised,
             reserve: None,
             archived_hashes: Vec::new(),

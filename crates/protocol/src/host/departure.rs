@@ -51,8 +51,6 @@ pub struct Departure {
     /// The reason in the last verdict of a leader.
     told_reason: Option<KeepReason>,
     has_warned: bool,
-    /// See [`crate::message::ToHost::KeepDiskFor`].
-    pub keeps_disk_for: Option<u64>,
 }
 
 impl Departure {
@@ -189,7 +187,7 @@ impl Host {
     /// Why the disk must be kept unless a leader says otherwise.
     fn own_keep_reason(&self) -> Option<KeepReason> {
         let commit = self.witness.newest()?;
-        if commit.store.is_some() && self.departure.keeps_disk_for.is_some() {
+        if commit.store.is_some() && self.keep_mark.is_set() {
             return Some(KeepReason::LastCopy);
         }
         if commit.store.is_some() {

@@ -206,7 +206,7 @@ impl Host {
             ToHost::LineTooThin(rate, test) => self.line_tests.handle_too_thin(&self.cx, rate, test),
             ToHost::Join(message) => self.handle_join_message(message),
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
-            ToHost::KeepDiskFor(decision) => self.departure.keeps_disk_for = decision,
+            ToHost::KeepDiskFor(decision) => self.keep_mark.handle_told(&mut self.cx, decision),
             ToHost::Dismissed { keep } => self.handle_dismissed(keep),
             ToHost::Ping { .. }
             | ToHost::Holdup(_)

@@ -35,7 +35,7 @@ impl Host {
             unrecorded_snapshots: disk_snapshots::unrecorded(&self.cx, self.witness.synced_snapshot()),
             keeps_older_state: self.witness.keeps_older_state(),
             has_earlier_copies: self.earlier_copies.confirm(self.cx.id(), &self.cx.job.commit),
-            keeps_disk_for: self.departure.keeps_disk_for,
+            keeps_disk_for: self.keep_mark.acknowledged(&self.cx),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
             disk_room: self.cx.disk.room,
             budget: self.cx.budget,

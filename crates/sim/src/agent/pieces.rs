@@ -44,6 +44,7 @@ pub enum Unsynced {
     Object(WriteId, Put),
     Record(Arc<CommitRecord>),
     Promise(Ballot),
+    KeepMark(bool),
     Reserve(Box<KeptReserve>),
     /// A probe object, once the store has shown this fence.
     Probe(RecordId, Put),
@@ -223,6 +224,7 @@ impl Agent {
             Unsynced::Impossible(id, sink) => self.host.handle_written(id, sink, outcome),
             Unsynced::Record(record) => self.host.handle_record_saved(record.id, outcome.is_ok()),
             Unsynced::Promise(ballot) => self.host.handle_promise_saved(ballot, outcome.is_ok()),
+            Unsynced::KeepMark(_) => self.host.handle_keep_mark_saved(),
             Unsynced::Reserve(_) => self.host.handle_reserve_kept(),
             Unsynced::Probe(_, put) => self.host.handle_store_checked(put.name, outcome.map_err(|it| it.message)),
         }
@@ -296,6 +298,10 @@ impl Agent {
                 Ok(Ok(()))
             }
             _ if world.now < disk.full_until => Ok(Err("its disk is full".into())),
+            Unsynced::KeepMark(is_set) => {
+                disk.contents.has_keep_mark = *is_set;
+                Ok(Ok(()))
+            }
             Unsynced::Reserve(reserve) => {
                 disk.contents.reserve = Some(KeptReserve::clone(reserve));
                 Ok(Ok(()))

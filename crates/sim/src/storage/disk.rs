@@ -16,6 +16,7 @@ pub struct DiskContents {
     pub pieces: BTreeMap<PieceKey, Piece>,
     pub record: Option<Arc<CommitRecord>>,
     pub older_record: Option<Arc<CommitRecord>>,
+    pub has_keep_mark: bool,
     pub promised: Option<Ballot>,
     pub reserve: Option<KeptReserve>,
     pub archived_hashes: Vec<ResultHash>,

@@ -33,10 +33,17 @@ fn run_without_restarts(job: &mut Script, processes: [Option<usize>; 3], seconds
     }
 }
 
+fn is_closing_record(request: Request) -> bool {
+    matches!(request, Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. } if record.is_closing)
+}
+
+fn is_kept(job: &Script, host: usize) -> bool {
+    (0..2).any(|code| job.has_logged(&format!("m{host} exits with {code}; keep its disk")))
+}
+
 #[track_caller]
 fn expect_kept_disks(job: &Script) {
-    let is_kept = |host: usize| (0..2).any(|code| job.has_logged(&format!("m{host} exits with {code}; keep its disk")));
-    let kept = Vec::from_iter((0..3).filter(|host| is_kept(*host)).map(|host| job.disk_id(host)));
+    let kept = Vec::from_iter((0..3).filter(|host| is_kept(job, *host)).map(|host| job.disk_id(host)));
     for hosts in job.ledger().commit.needed_replicas() {
         assert!(hosts.iter().any(|host| kept.contains(&host.disk)), "no disk with a needed piece is kept");
     }
@@ -68,9 +75,7 @@ fn hosts_wait_for_a_closing_record_that_is_on_its_way() {
     for (seconds, end) in [2, 15, 60].into_iter().flat_map(|seconds| ENDS.map(|end| (seconds, end))) {
         Setup { store: true, timings: 2, ..Setup::default() }.play(|job| {
             let processes = begin_move(job);
-            let closing = job.intercept("the closing record", |request| {
-                matches!(request, Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. } if record.is_closing)
-            });
+            let closing = job.intercept("the closing record", is_closing_record);
             end(job);
             run_without_restarts(job, processes, seconds);
             job.release(closing);
@@ -84,9 +89,7 @@ fn hosts_wait_for_a_closing_record_that_is_on_its_way() {
 fn hosts_keep_their_disks_if_the_leader_is_lost_before_they_hear_of_that_record() {
     Setup { store: true, ..Setup::default() }.play(|job| {
         let processes = begin_move(job);
-        let closing = job.intercept("the closing record", |request| {
-            matches!(request, Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. } if record.is_closing)
-        });
+        let closing = job.intercept("the closing record", is_closing_record);
         job.release(closing);
         job.kill_coordinator(0);
         for host in 0..3 {
@@ -95,8 +98,38 @@ fn hosts_keep_their_disks_if_the_leader_is_lost_before_they_hear_of_that_record(
         }
         run_without_restarts(job, processes, 90);
         assert!(job.store().sound_records().any(|record| record.is_closing));
-        let is_kept = |host| (0..2).any(|code| job.has_logged(&format!("m{host} exits with {code}; keep its disk")));
-        assert!((0..3).all(is_kept), "a host has left without asking for its disk");
+        assert!((0..3).all(|host| is_kept(job, host)), "a host has left without asking for its disk");
+    });
+}
+
+#[test]
+fn so_they_do_if_they_are_restarted_meanwhile() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        begin_move(job);
+        let closing = job.intercept("the closing record", is_closing_record);
+        job.release(closing);
+        job.kill_coordinator(0);
+        (0..3).for_each(|host| job.power_off_host(host));
+        (0..3).for_each(|host| job.start_host(host));
+        let processes = [0, 1, 2].map(|host| job.process_of(host));
+        (0..3).for_each(|host| job.give_notice(host));
+        run_without_restarts(job, processes, 90);
+        assert!(job.store().sound_records().any(|record| record.is_closing));
+        assert!((0..3).all(|host| is_kept(job, host)), "a host has left without asking for its disk");
+    });
+}
+
+#[test]
+fn a_restarted_host_is_told_that_the_move_was_called_off() {
+    Setup { store: true, ..Setup::default() }.play(|job| {
+        job.hold(|request| matches!(request, Request::WriteCopy { .. }));
+        begin_move(job);
+        job.run_until("the disk is marked", |job| job.disk(0).has_keep_mark);
+        job.kill_host(0);
+        job.interrupt_decision();
+        job.run_until("the others know", |job| !job.disk(1).has_keep_mark);
+        job.start_host(0);
+        job.run_until("the mark is taken off", |job| !job.disk(0).has_keep_mark);
     });
 }
 

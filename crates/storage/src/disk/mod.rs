@@ -49,6 +49,8 @@ const PROBE_BYTES: usize = 256 << 10;
 /// The room that is set aside in each slot, for use on a full disk.
 const RECORD_SLOT_BYTES: u64 = 64 << 10;
 const PROMISE_SLOT_BYTES: u64 = 16 << 10;
+/// The name of an empty file, which needs no free block.
+const KEEP_MARK: &str = "keep-this-disk";
 /// The least pause before unread segments are scanned again. It is also this many times as long as the last try took, so
 /// that a bad sector doesn't keep the disk busy.
 const RESCAN_PAUSE: Duration = Duration::from_secs(1);
@@ -272,6 +274,23 @@ impl Disk {
     pub fn save_reserve(&self, reserve: &KeptReserve) -> Result<()> {
         self.writable()?;
         self.with_all_space(|| lock(&self.reserve).save(self.format(), reserve))
+    }
+
+    /// Whether the disk is marked as one that a job which is leaving its store may need.
+    pub fn has_keep_mark(&self) -> bool {
+        self.dir.may_have(KEEP_MARK)
+    }
+
+    /// Returns once the mark, or its absence, would survive a power loss.
+    pub fn save_keep_mark(&self, is_set: bool) -> Result<()> {
+        self.writable()?;
+        if is_set {
+            return self.save_name(KEEP_MARK);
+        }
+        if self.has_keep_mark() {
+            self.dir.remove(KEEP_MARK).doing("remove", &self.dir.join(KEEP_MARK))?;
+        }
+        self.dir.sync()
     }
 
     /// Marks that the job of the saved commit record has ended after `step`, in place of any earlier mark.

@@ -292,3 +292,13 @@ fn the_record_of_an_older_state_is_written_again_after_its_files_are_deleted() {
     disk.restore_records().unwrap();
     assert_eq!(Disk::open_read_only(dir.path()).unwrap().older_record(), Some(older));
 }
+
+#[test]
+fn the_mark_to_keep_a_disk_outlasts_a_restart_until_it_is_taken_off() {
+    let dir = tempfile::tempdir().unwrap();
+    assert!(!Disk::open(dir.path()).unwrap().has_keep_mark());
+    for is_set in [true, true, false, false] {
+        Disk::open(dir.path()).unwrap().save_keep_mark(is_set).unwrap();
+        assert_eq!(Disk::open(dir.path()).unwrap().has_keep_mark(), is_set);
+    }
+}

@@ -8,6 +8,10 @@ use crate::piece::{ObjectName, PieceKey};
 use crate::transfer::{Failure, FailureKind, Moved};
 
 impl Host {
+    pub fn handle_keep_mark_saved(&mut self) {
+        self.keep_mark.handle_saved(&mut self.cx);
+    }
+
     /// A write is synced, or could not be.
     pub fn handle_written(&mut self, id: WriteId, sink: Sink, outcome: Result<(), Failure>) {
         if sink == Sink::Store && outcome.as_ref().is_err_and(|failure| failure.kind == FailureKind::Full) {

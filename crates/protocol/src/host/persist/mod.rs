@@ -5,6 +5,7 @@ pub mod disk;
 pub mod disk_snapshots;
 pub mod earlier_copies;
 mod events;
+pub mod keep_mark;
 pub mod kept_slices;
 pub mod kept_steps;
 pub mod lost_pieces;
