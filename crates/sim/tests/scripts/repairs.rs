@@ -102,7 +102,13 @@ fn spares_that_can_never_get_the_last_step_do_not_hold_up_the_one_that_has_it() 
         job.damage_store(|store| store.objects.retain(|name, _| name.step != step));
         job.damage_disk(3, |disk| disk.pieces.retain(|key, _| key.step != step));
         job.release(fetches);
-        job.expect_within(secs(30), "the job goes on", |job| job.committed() > step.0);
+        // Its replay is the only word on that result, unless a member's hash got out first.
+        let (goes_on, until) = (|job: &Script| job.committed() > step.0, job.now() + secs(30));
+        job.expect_within(secs(30), "its state is saved", |job| job.ledger().reserve.is_some() || goes_on(job));
+        if !goes_on(job) {
+            job.accept_unverified_state();
+        }
+        job.expect_within(until.saturating_sub(job.now()), "the job goes on", goes_on);
         job.settle();
     });
 }
