@@ -21,7 +21,13 @@ Now a worker that leaves with a replay that nothing has checked ends as `"preemp
 
 **A lone replay is repeated until two results agree.** If no member had reported any hash, a lone spare's result was saved unchecked. Now nothing rests on one worker's replay of a step that had several
 members, unless a member, another worker's replay or an earlier replay has the same hash (`coordinator/integrity/lone_replay.rs`). The leader waits two seconds for another worker, and has the host read the saved data.
-It then puts the hash in the ledger, and that entry makes the worker load the state again. So a replay can't confirm itself, whoever leads. If the saved data can't be read, the worker is believed, as a sole survivor is.
+It then puts the hash in the ledger, and that entry makes the worker load the state again. So a replay can't confirm itself, whoever leads.
+
+**If the saved data can't be read again,** that worker used to be believed after 30 s, so a brown-out of the store let a drifted replay become the job's state. Now its hash proves only a reserve, as a sole survivor's does, and its host keeps reading.
+The job waits for that read, for another worker's hash or for `instep recover` (`lone_replays.rs`, whose scripts fail without the fix). A read that has succeeded counts whatever the store lacks, since the host keeps what it has read.
+
+An independent test also found that a sole survivor waited for `instep recover` on a sound store, from `instep store` until the next snapshot. Any snapshot of an earlier generation counted as lost. With a store it now counts once it has been looked up
+(`nor_does_it_if_the_snapshot_is_from_before_a_move_to_that_store`).
 
 The same rule covers the replay of a sole survivor. A sound survivor whose replay drifted used to be believed, against its own right result.
 

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | a member, another worker's replay or a result that was dropped has the same hash | the worker is believed |
 //! | its host has read the saved data, and no other worker is awaited | the ledger takes the hash, and the worker replays again |
-//! | the saved data can't be read | the worker is believed, since it has the only state |
+//! | the saved data can't be read | the worker's hash proves only a reserve, and the job waits for one of those or for `instep recover` |
 //!
 //! A worker whose results keep differing is given up by its host, like any that keeps drifting.
 
@@ -24,8 +24,6 @@ pub enum LoneReplay {
     #[default]
     None,
     InDoubt(Doubt),
-    /// No second replay is possible.
-    Believed,
 }
 
 #[derive(Clone, Debug)]
@@ -34,16 +32,18 @@ pub struct Doubt {
     /// Another attempt may have other members, so the doubt ends with this one.
     attempt: AttemptId,
     read: TrialRead,
+    /// That read has stalled, or a piece is known to be missing. It goes on all the same.
+    has_read_failed: bool,
     /// Nobody is asked for a hash during a dispute.
     others: Option<Wait>,
 }
 
 impl LoneReplay {
     /// Whether a replay needs a second computation with the same result.
-    pub fn is_checked(&self, job: &JobState) -> bool {
+    pub fn is_checked(job: &JobState) -> bool {
         let does_replay_decide = job.dispute == Dispute::None || job.must_replay();
         // Loading the state again would drop a loop's change in silence.
-        does_replay_decide && !matches!(self, Self::Believed) && !job.has_changed_state() && job.had_several_members()
+        does_replay_decide && !job.has_changed_state() && job.had_several_members()
     }
 
     /// Something is about to rest on this replay alone.
@@ -51,7 +51,7 @@ impl LoneReplay {
         if self.doubt(&cx.job).is_none_or(|doubt| doubt.replay != replay) {
             let read = TrialRead::new(cx.now, replay.worker);
             let others = cx.job.wants_second_opinion().then(|| Wait::new(cx.now, cx.now));
-            *self = Self::InDoubt(Doubt { replay, attempt: cx.job.attempt, read, others });
+            *self = Self::InDoubt(Doubt { replay, attempt: cx.job.attempt, read, has_read_failed: false, others });
         }
     }
 
@@ -60,6 +60,11 @@ impl LoneReplay {
             Self::InDoubt(doubt) if doubt.attempt == job.attempt => Some(doubt),
             _ => None,
         }
+    }
+
+    /// The replay that can't be repeated as things are.
+    pub fn unrepeatable(&self, job: &JobState) -> Option<Replay> {
+        self.doubt(job).filter(|doubt| doubt.has_read_failed && !doubt.read.has_succeeded).map(|doubt| doubt.replay)
     }
 
     pub fn handle_trial_read_done(&mut self, host: HostId) {
@@ -74,16 +79,17 @@ impl LoneReplay {
         let is_lost = cx.job.dropped_replays.is_empty() && is_beyond_rebuilding(cx, downloads);
         if doubt.attempt != cx.job.attempt || !cx.fleet.is_heard(cx.now, doubt.replay.worker.host) {
             *self = Self::None;
-        } else if doubt.read.has_stalled(cx, downloads) || is_lost {
-            *self = Self::Believed;
+            return;
+        }
+        let has_failed = !doubt.read.has_succeeded && (doubt.read.has_stalled(cx, downloads) || is_lost);
+        if has_failed && !std::mem::replace(&mut doubt.has_read_failed, true) {
             cx.note(format!(
                 "warning: only one worker has replayed step {}, and the saved data can't be read to check its result",
                 cx.job.agreed
             ));
-        } else {
-            doubt.read.ask(cx);
-            doubt.others.iter_mut().for_each(|wait| wait.handle_tick(cx));
         }
+        doubt.read.ask(cx);
+        doubt.others.iter_mut().for_each(|wait| wait.handle_tick(cx));
     }
 }
 

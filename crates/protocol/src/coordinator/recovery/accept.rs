@@ -342,9 +342,10 @@ impl Recovery {
     }
 }
 
-/// The command also ends the wait for a second hash of a sole survivor's result.
+/// The command also ends the wait for a second hash of a sole survivor's result, or of a lone replay.
 fn describe_unconfirmed(cx: &Context) -> Option<String> {
-    (cx.job.wants_second_opinion() && (cx.job.veteran_count() == 1 || cx.job.reserve.is_some())).then(|| {
+    let is_unconfirmed = cx.job.wants_second_opinion() || cx.job.must_replay();
+    (is_unconfirmed && (!cx.job.membership.is_empty() || cx.job.reserve.is_some())).then(|| {
         format!(
             "\nNo second worker has confirmed the result of step {}. If the saved data can't check it, --accept-data-loss \
              takes the state that is left as it is, unverified.",

@@ -14,7 +14,7 @@ use crate::message::{Awaited, Holdup};
 impl ResultHashes {
     /// Whether a single hash of the newest result has been enough at some time.
     pub fn has_believed(&self, job: &JobState) -> bool {
-        self.is_one_hash_enough && self.attempt == job.last_agreed
+        (self.is_one_hash_enough || self.unchecked_replay.is_some()) && self.attempt == job.last_agreed
     }
 
     /// Whether no replay can check the newest result, and no hash of it is saved yet.
@@ -24,17 +24,24 @@ impl ResultHashes {
 
     /// Whether nothing but a reserve may rest on such a result, since it lacks a second hash, or one differs or is on its way.
     pub fn is_in_question(&mut self, cx: &Context) -> bool {
-        self.is_unchecked(&cx.job) && {
-            self.add_up(cx);
-            self.is_contested
-                || self.awaits_operator(&cx.job)
-                || self.awaited_host(cx).is_some()
-                || self.can_be_checked(cx)
+        if !self.is_unchecked(&cx.job) {
+            return self.awaits_operator(&cx.job);
         }
+        self.add_up(cx);
+        self.is_contested || self.awaits_operator(&cx.job) || self.awaited_host(cx).is_some() || self.can_be_checked(cx)
     }
 
     /// Whether the result has one worker's word only, and no operator has accepted that.
     pub fn awaits_operator(&self, job: &JobState) -> bool {
+        self.is_survivor_unaccepted(job) || self.is_replay_unaccepted(job)
+    }
+
+    /// The same, if that worker has only replayed the step.
+    pub fn is_replay_unaccepted(&self, job: &JobState) -> bool {
+        self.unchecked_replay.is_some() && self.is_wanted(job) && !self.is_accepted
+    }
+
+    pub(super) fn is_survivor_unaccepted(&self, job: &JobState) -> bool {
         self.is_unchecked(job) && !self.is_accepted && !self.has_two_alike(job)
     }
 
@@ -83,7 +90,8 @@ impl ResultHashes {
                 return Some(Awaited::Arbiter.said_as(wait));
             }
             let Some(host) = self.awaited_host(cx).filter(|_| self.is_unchecked(&cx.job)) else {
-                return (self.awaits_operator(&cx.job) && members::has_state(cx)).then(|| {
+                let is_survivor_here = self.is_survivor_unaccepted(&cx.job) && members::has_state(cx);
+                return (is_survivor_here || self.is_replay_unaccepted(&cx.job)).then(|| {
                     Awaited::Arbiter.said_as(format!(
                         "the saved data or a further member's hash, since only one member has hashed the result of step {step}. \
                          Bring the lost hosts back. To go on from that member's state unverified, run `instep recover`"
@@ -108,6 +116,10 @@ impl ResultHashes {
 
     /// Goes back to the usual check once that is possible. Returns whether it has, since the single hash may have proved a snapshot.
     pub fn withdraw_belief(&mut self, cx: &mut Context) -> bool {
+        let unrepeatable = self.lone_replay.unrepeatable(&cx.job);
+        if self.is_wanted(&cx.job) && self.unchecked_replay.take_if(|replay| Some(*replay) != unrepeatable).is_some() {
+            return true;
+        }
         if !self.is_unchecked(&cx.job) || !self.can_be_checked(cx) {
             return false;
         }

@@ -58,6 +58,8 @@ pub struct ResultHashes {
     /// Those of them that were reported to this leader, with their workers.
     reported_replays: BTreeSet<Replay>,
     lone_replay: LoneReplay,
+    /// A lone replay that can't be repeated, so its hash has to do for a snapshot. It stays until that snapshot is given up.
+    unchecked_replay: Option<Replay>,
     /// The attempt that was open when they were last added up, unless some have arrived since.
     added_in: Option<AttemptId>,
     /// It stays when members go, since a lone member's hash counts only while it is one.

@@ -62,11 +62,12 @@ impl ResultHashes {
             self.lone_replay = LoneReplay::None;
         }
         self.lone_replay.handle_tick(cx, downloads);
+        self.unchecked_replay = self.unchecked_replay.or(self.lone_replay.unrepeatable(&cx.job));
         if self.is_unchecked(&cx.job) {
             self.returning.handle_tick(cx);
             self.has_lacked_piece |= awaits_snapshot(cx);
         }
-        if self.is_contested(&cx.job) || self.awaits_operator(&cx.job) {
+        if self.is_contested(&cx.job) || self.is_survivor_unaccepted(&cx.job) {
             self.tie_read = TieRead::default();
             return self.keep_reading(cx);
         }

@@ -7,6 +7,7 @@ use crate::WorkerId;
 use crate::audit::{Audit, Hashes};
 use crate::coordinator::Context;
 use crate::coordinator::durability::ReportedHashes;
+use crate::coordinator::integrity::lone_replay::LoneReplay;
 use crate::coordinator::integrity::second_opinion;
 use crate::coordinator::integrity::unconfirmed_result::TrialRead;
 use crate::job_state::{Dispute, JobState, Replay};
@@ -36,13 +37,13 @@ impl ResultHashes {
     /// The replay on which alone `audit` would settle the newest result, if no other computation has its hash.
     fn unrepeated_replay(&mut self, cx: &Context, audit: &Audit) -> Option<Replay> {
         let job = &cx.job;
-        if job.veteran_count() >= 2 || !self.lone_replay.is_checked(job) || self.is_unchecked(job) {
+        if job.veteran_count() >= 2 || !LoneReplay::is_checked(job) || self.is_unchecked(job) {
             return None;
         }
         let worker = audit.sole_voter(job)?;
         let replay = Replay { worker, hash: audit.get(worker)?.whole()? };
         let is_replay = job.must_replay() || !self.has_computed(job, worker);
-        (is_replay && !self.is_confirmed(cx, replay)).then_some(replay)
+        (is_replay && self.unchecked_replay != Some(replay) && !self.is_confirmed(cx, replay)).then_some(replay)
     }
 
     /// Whether the newest result's hash is known, or another computation than this replay has given the same.
