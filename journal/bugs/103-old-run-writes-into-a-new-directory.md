@@ -1,6 +1,6 @@
 # 103: A forgotten run wrote into the next run's directory
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** After `rm -rf run` or `mv run run.old` beside a run that was still going, the old run wrote its commit records
 or its log into the directory of a new run. An export gave the wrong model, and neither job could be resumed.

@@ -1,6 +1,6 @@
 # 107: A finished job whose only snapshot was damaged exited with 0, untrained
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** One bit of a finished job's last snapshot flipped, and the same command was run again. The loop ended as `"stopped"` with the untrained state, the run
 exited with 0, and `instep status` said that nothing was missing. An independent review of `17b4704` found it.

@@ -1,6 +1,6 @@
 # 108, 213: A command with `--dir` reached another directory's job
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** `instep stop --dir` on a copy of a directory stopped the original. On a finished run, it stopped the
 job that had since been given the same port. An independent review of `17b4704` found it.

@@ -1,6 +1,6 @@
 # 109: The copies on a dead disk still counted
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A host's volume was detached while its process lived. No repair began, and `status` said that the job survived two more lost
 disks. With `--copies 1`, steps were confirmed on top of a log with a hole. An independent review of `17b4704` found it.

@@ -1,6 +1,6 @@
 # 201: One SlowDown failed the lookup of a whole snapshot
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A store answered a quarter of its reads with SlowDown. A snapshot of 32 slices was written and never counted,
 and the export after the last step was of the untrained state. With 1,000 slices, one read in a hundred is enough.

@@ -1,6 +1,6 @@
 # 204: Giving a store up destroyed the members' state
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A job that used `advance` lost its store, and the operator ran `instep store URL --accept-data-loss` while the
 members were running. The command said that nothing was lost. Every member then dropped its state, to load a snapshot that had

@@ -1,6 +1,6 @@
 # 206: Without members, `status` vouched for a store that was gone
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A job's hosts were all preempted, and its store was then deleted, or its objects were cut to no bytes.
 `survives` went on saying that the store has every committed step. An independent review of `17b4704` found it.

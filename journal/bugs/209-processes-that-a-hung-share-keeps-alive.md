@@ -1,6 +1,6 @@
 # 209: `export` and the coordinator never exited while a share hung
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** The export gave its listing up and then hung without a word. A coordinator outlived SIGTERM, and kept
 its ledger locked. An independent review of `17b4704` found it.

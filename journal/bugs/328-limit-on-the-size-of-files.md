@@ -1,6 +1,6 @@
 # 328: With `ulimit -f`, `instep run` died of SIGXFSZ in silence
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** The command printed nothing, although the job's files had a few kilobytes.
 An independent review of `17b4704` found it.

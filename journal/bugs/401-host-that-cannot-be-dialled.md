@@ -1,6 +1,6 @@
 # 401: A host that can't be dialled was admitted and removed several times a second
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A host joined whose port was blocked, or whose `--advertise` was wrong. It was admitted, broke the step, was
 removed, and was admitted again 0.2 s later, for as long as it ran. The check of the promises found the same with a host whose large

@@ -1,6 +1,6 @@
 # 403: A leader that was cut off from the store took 11 s to hand over
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** The documents promise 4 s. With `advance`, nothing was committed for 11 s.
 An independent review of `17b4704` found it.

@@ -1,6 +1,6 @@
 # 410: A host that listed one coordinator twice broke every attempt
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** The host connected again every 20 ms, and the job agreed no further step.
 An independent review of `17b4704` found it.

@@ -1,6 +1,6 @@
 # 411: `status` and `export` believed a deposed leader
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A leader that was cut off from etcd went on answering. The status was then often of an old step, and
 exports failed. An independent review of `17b4704` found it.

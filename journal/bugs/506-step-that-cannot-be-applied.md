@@ -1,6 +1,6 @@
 # 506: The adapter raised an error in a committed step
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A job with `samples=` lost a worker for a while, and so took more steps than its `OneCycleLR` had. Every worker died in
 that step, also in each replay. Parameters with another `grad_dtype` did the same in step 1.

@@ -1,6 +1,6 @@
 # 509: A GAN that froze only its generator was never refused
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** The generator's loss also trained the discriminator in every second step, and the run exited with 0.
 An independent review of `17b4704` found it.

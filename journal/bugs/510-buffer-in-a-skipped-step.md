@@ -1,6 +1,6 @@
 # 510: A skipped step dropped a mask that the loop had set in it
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** The `GradScaler` overflowed in the step in which the loop set a mask, and the job trained without the mask for good.
 An independent review of `17b4704` found it.

@@ -1,6 +1,6 @@
 # 601: Another user of the machine could operate a job that had no token
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A second user exported the model, stopped the job, and made the leader send a private file to a
 server of theirs, by way of the options in a store's URL. An independent review of `17b4704` found it.

@@ -1,6 +1,6 @@
 # 604: An earlier build's `instep timeline` stopped the job
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A running leader read the `instep timeline` of an earlier build as `instep stop`.
 An independent review of `17b4704` found it.

@@ -1,6 +1,6 @@
 # 606: Another user could fill the log through the workers' socket
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A second user who connected again and again made the agent write some 75,000 lines a second.
 An independent review of `17b4704` found it.

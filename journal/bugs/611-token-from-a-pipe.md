@@ -1,6 +1,6 @@
 # 611, case 3: A token from a pipe was read twice
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** With a pipe as `--token-file`, `instep stop` stopped the job and then failed with "the token is
 empty". An independent review of `17b4704` found it.

@@ -1,6 +1,6 @@
 # 701, 715: A sign of later steps was forgotten, and a stranger's pieces passed for one
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** Without a store, a ledger was restored, and the host that had committed later steps had lost its commit record.
 The leader saw its pieces and waited, but went on when that host left, and confirmed those steps a second time (701). A directory of

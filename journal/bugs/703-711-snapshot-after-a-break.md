@@ -1,6 +1,6 @@
 # 703, 711: After a `break`, a snapshot was saved on trust or not at all
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** Six loops changed a few elements for an evaluation and left by `break`, and five hosts were killed. The sixth's state was saved with a warning,
 replaced the sound log, and was trained on (703). Without any fault, a lone worker with 32 MiB that left by `break` saved no last snapshot, so `instep export` gave

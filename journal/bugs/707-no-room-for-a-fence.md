@@ -1,6 +1,6 @@
 # 707: A full store had no room for the next fence
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** Two blackouts each left an unfinished snapshot, and those filled a bucket to its last byte. The next leader
 could not put its fence, deleted nothing, and never said that the store was full. It was among this journal's open findings or documented limits, and an independent review of `17b4704` reproduced it.

@@ -1,6 +1,6 @@
 # 903: A drill replaced the user's files, or deleted another drill's disks
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** A `workload.toml` and a `report.json` in `--out` were replaced. A second drill with the same `--data`
 deleted the disks of the first. An independent review of `17b4704` found it.

@@ -1,6 +1,6 @@
 # A store that a job adopted was not tested for conditional puts
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** By reading, and then in the simulator. A coordinator with an empty ledger goes on with whatever job its store
 holds. That store may be a copy on a server that ignores `If-None-Match`, where a fence keeps no earlier leader out.

@@ -1,6 +1,6 @@
 # A loop that ends one step short of a killed job finishes without a snapshot
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** An independent review varied [scenario 110](110-finished-short-of-the-committed-steps.md) to call `commit`. A job was killed
 with 41 steps committed, and was run again with `until=40`. The workers ended as `"finished"` with the state of step 40, the run exited with 0, and

@@ -1,6 +1,6 @@
 # `instep init` was refused for ever because of a store that the coordinator didn't have
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** Seed 1005031374 of `--always frozen-states`, on `b5858eb8`. A coordinator without a store and without a job is given `instep store URL --accept-data-loss`, and refuses it.
 Every later `instep init` was refused, since "the store holds data" of a job. Only a restart of the coordinator ended that.

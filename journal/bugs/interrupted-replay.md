@@ -1,6 +1,6 @@
 # One Ctrl-C during a replay made `instep recover` offer to give up sound steps
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** Two workers of a resumed job were replaying the same step when Ctrl-C came, or a SIGTERM whose handler raised. `instep status` then said that no worker could replay the log,
 and `instep recover --accept-data-loss` would have dropped every step from there on. In a step beyond the end of the loop the interrupt was swallowed, and the loop ended as `"finished"` with an older state.

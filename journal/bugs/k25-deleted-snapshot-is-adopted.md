@@ -1,6 +1,6 @@
 # K25: A snapshot that had been deleted took the place of a sound one
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** The store loses the record of a new snapshot, which only the ledger has. A leader on another ledger fences the store, and deletes that snapshot's slices to
 make room. The first ledger's next leader put the deleted snapshot in place of the older one, which was whole. With the hosts' disks gone, the job waited for `instep recover`.

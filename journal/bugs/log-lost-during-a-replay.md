@@ -1,6 +1,6 @@
 # The log is lost after a healthy survivor has dropped its state in order to replay it
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** An independent review of [the fix for a survivor's drift](drift-that-nobody-else-has-hashed.md) ran five hosts without a store. Four workers hung before they had hashed a result. The fifth's host read
 the saved data, and its worker dropped its state. Then the other four disks were lost. Part of the log had been only there, and the job waited for `instep recover`, which gives up committed steps.

@@ -1,6 +1,6 @@
 # `instep recover` reported no loss if its leader restarted just after carrying it out
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** An independent tester of the operator's tools suspected it from the code, and the simulator confirmed it. The leader gave steps up and was killed before it answered.
 The command asked the next leader, which found nothing to give up, and reported only that the job "goes on after step 4, the newest that is known to be committed".

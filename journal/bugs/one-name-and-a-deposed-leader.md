@@ -1,6 +1,6 @@
 # With one name for all coordinators, hosts and commands stayed with the wrong one
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** `--join` had one name that stood for a leader and its standby, in a job without a store. The leader was cut off from etcd, and the standby
 claimed the office. The host stayed with the old leader, so no step was taken for as long as the cut lasted, and `instep status` with that name showed the old leader.

@@ -1,6 +1,6 @@
 # A paused spare holds up the last snapshot once the members have died
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** In the simulator, during an independent review of [the fix for a paused spare](paused-spare-holds-up-the-last-snapshot.md). After the last step, a spare's worker
 was paused, the members' workers were killed, and the leader restarted. Two new workers replayed the log, but three tries at the last snapshot timed out in 100 s.

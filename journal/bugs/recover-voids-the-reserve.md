@@ -1,6 +1,6 @@
 # `instep recover` made the reserve useless while a worker had the only other state
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** In a job without a store, four of five hosts were lost. The last had saved a [reserve](no-reserve-after-a-restart-or-a-notice.md) of the newest step, and its worker had that
 step in memory. `instep recover --accept-data-loss` went on from the worker, and the host was killed before the next snapshot was saved. It came back with its disk, and a second `recover` gave up all

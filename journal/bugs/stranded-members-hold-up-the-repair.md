@@ -1,6 +1,6 @@
 # Members that could never get the last step held up the only one that had it
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** All members are lost, and spares take their places. One has applied the last step, most are a step behind, and that step's saved copy is lost. The job stands still for ever.
 `status` advises `instep recover`, which finds that nothing is lost and changes nothing. It was seed 501063539 on `05eda2c`.

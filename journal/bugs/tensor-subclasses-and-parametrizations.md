@@ -1,6 +1,6 @@
 # A tensor that a step had made lost its class, and a late parametrization made a job unloadable
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** An optimizer made its moments in the first step, as a subclass of `torch.Tensor` or with an attribute. They
 came back as plain tensors, and the resumed job differed in silence. A job whose `on_apply` registered or removed a parametrization

@@ -1,6 +1,6 @@
 # A job below `--min-workers` doesn't name the command that ends its wait
 
-**Status:** fixed.
+Status: fixed.
 
 **How it showed.** An independent review ran scenario 304 with the default `--restarts`: two workers on one machine, with `--min-workers 2`. One used up its
 restarts. The other was still waiting a minute later, and would wait until its `timeout`, for a worker that nobody starts. Status said only
