@@ -4,9 +4,13 @@ import contextlib
 import random
 import threading
 import time
+import warnings
 from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
 
+from .._errors import Error
 from .drafts import Draft, Folder
+from .hooks import replaced
 from .members import Members, call_site
 
 Write = Callable[[str], Sequence[str] | None]
@@ -29,14 +33,97 @@ def _fill(draft: Draft, write: Write) -> Sequence[str]:
         return []
 
 
-def save_in_job(members: Members, step: int, url: str, write: Write) -> None:
-    """Saves nothing if the job has gone past this step, since its members have then saved it."""
-    folder, name = Folder(url), call_site()
+class _Save(NamedTuple):
+    name: str
+    url: str
+    write: Write
+    then: Callable[[], object]
+
+
+class SavesInJob:
+    """Only a confirmed state is published. Until then the saves wait, in their order, so that none deletes too early.
+
+    A sole survivor's state, or one in a dispute, may be confirmed only by the next step. So the writer keeps drafts of
+    it, which stand if it takes that step and is confirmed without having loaded another state.
+    """
+
+    def __init__(self, members: Members, count_loads: Callable[[], int]) -> None:
+        self._members = members
+        self._count_loads = count_loads
+        self._step = 0
+        self._waiting: list[_Save] = []
+        self._drafts: list[tuple[Draft, Sequence[str]]] = []
+        """For each of those, with the names that it deletes."""
+        self._loads_at_drafts = 0
+
+    def save(self, step: int, url: str, write: Write, then: Callable[[], object]) -> None:
+        """`then` follows once the files are there."""
+        self._step = step
+        self._waiting.append(_Save(call_site(), url, write, then))
+        self._save_waiting()
+
+    def before_hooks(self, step: int, *, has_taken_it: bool, is_writer: bool) -> None:
+        """For each attempt after this step. A worker that has missed it leaves the earlier saves to the others."""
+        if step == self._step:
+            self._save_waiting()
+        elif self._waiting:
+            if has_taken_it and is_writer and not self._publish_drafts():
+                warnings.warn(self._describe_waiting(), stacklevel=1)
+            self._remove_drafts()
+            self._waiting.clear()
+
+    def after_hooks(self, *, is_writer: bool) -> None:
+        if self._waiting and is_writer and not self._has_drafts():
+            self._remove_drafts()
+            self._loads_at_drafts = self._count_loads()
+            for save in self._waiting:
+                draft = Draft.create(Folder(save.url), self._step)
+                with replaced(self._members, "is_working_alone", True):
+                    self._drafts.append((draft, _fill(draft, save.write)))
+
+    def check_all_saved(self) -> None:
+        self._remove_drafts()
+        if self._waiting:
+            raise Error(f"{self._describe_waiting()}\nhint: run the program again, which repeats that step's end")
+
+    def _describe_waiting(self) -> str:
+        return (
+            f"the checkpoint of step {self._step} in {self._waiting[0].url} may be missing, since no hash has "
+            "confirmed this worker's state"
+        )
+
+    def _save_waiting(self) -> None:
+        while self._waiting and _try_save(self._members, self._step, self._waiting[0]):
+            self._remove_drafts()
+            self._waiting.pop(0).then()
+
+    def _has_drafts(self) -> bool:
+        return len(self._drafts) == len(self._waiting) and self._loads_at_drafts == self._count_loads()
+
+    def _publish_drafts(self) -> bool:
+        if not (self._has_drafts() and self._members.has_confirmed_state()):
+            return False
+        self._members.ask_position()
+        own = {draft.name for draft, _ in self._drafts}
+        for save, (draft, obsolete) in zip(self._waiting, self._drafts, strict=True):
+            if self._members.is_behind() or not draft.publish(obsolete, spared=own):
+                return False
+            save.then()
+        return True
+
+    def _remove_drafts(self) -> None:
+        while self._drafts:
+            self._drafts.pop()[0].remove()
+
+
+def _try_save(members: Members, step: int, save: _Save) -> bool:
+    """Returns whether it is done. So it is if the job has gone past this step, since its members have then saved it."""
+    folder = Folder(save.url)
 
     def write_draft() -> tuple[str, Sequence[str]]:
         draft = Draft.create(folder, step)
         drafts.callback(draft.remove)
-        return draft.name, _fill(draft, write)
+        return draft.name, _fill(draft, save.write)
 
     def publish() -> bool:
         draft = Draft(folder, written)
@@ -45,11 +132,15 @@ def save_in_job(members: Members, step: int, url: str, write: Write) -> None:
         draft.remove()
         return is_published
 
-    while members.has_newest_state():
+    while members.has_confirmed_state():
+        members.ask_position()
+        if members.is_behind():
+            return True
         with contextlib.ExitStack() as drafts:
-            written, obsolete = members.once(f"write {name}", write_draft)
+            written, obsolete = members.once(f"write {save.name}", write_draft)
             if members.once(f"publish {written}", publish):
-                return
+                return True
+    return False
 
 
 class SavesAfterJob:
