@@ -1,6 +1,7 @@
 """A program on Hugging Face's Trainer."""
 
 import json
+import shutil
 from pathlib import Path
 from typing import Any
 
@@ -19,6 +20,13 @@ from .trainer_results import Events, Outputs, compare
 _LOGGED = "loss", "grad_norm", "learning_rate", "epoch", "eval_loss", "eval_margin"
 
 
+def _begin_folder_anew(folder: str, step: int) -> None:
+    """As a fork's does. So a best checkpoint from before this step takes up no place of `save_total_limit`."""
+    for checkpoint in Path(folder).glob("checkpoint-*"):
+        if checkpoint.name != f"checkpoint-{step}":
+            shutil.rmtree(checkpoint)
+
+
 class _Hooks(transformers.TrainerCallback):
     def __init__(self, script: Script, model: Classifier, data: Any) -> None:
         self._script, self._model, self._data = script, model, data
@@ -30,6 +38,9 @@ class _Hooks(transformers.TrainerCallback):
         Classifier.step = state.global_step + 1
         if state.global_step == self._script.new_rate_after:
             lower_the_rate(optimizer, [lr_scheduler])
+        case = self._script.case
+        if not self._script.launch and case["event"] == "fork" and state.global_step == case.event_step:
+            _begin_folder_anew(args.output_dir, state.global_step)
         self._script.reach(Classifier.step, is_after=False, is_writer=state.is_world_process_zero)
 
     def on_log(self, args: Any, state: Any, control: Any, **_: Any) -> None:
