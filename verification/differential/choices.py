@@ -9,8 +9,11 @@ _COMMON = {
     "save": "log snapshots",
     "processes": "no fresh persistent",
     "clip": "no yes",
+    "compiled_step": "no yes",
 }
 _LOOPS = _COMMON | {
+    # Under a trainer, a job keeps its `global_batch`.
+    "event": _COMMON["event"] + " new_sizes",
     "sizes": "global_batch batch micro_batch",
     "model": "plain tied checkpointing compiled",
     "optimizer": "sgd momentum adamw tensor_rate two handwritten",
@@ -44,7 +47,7 @@ _FRONTS = {
     "diloco": _LOOPS | {"weight": "no tokens zero", "until": "exact rounded", "local": "optimizer no"},
     "trainer": _TRAINERS
     | {"schedule": "no linear cosine", "metrics": "loss computed", "callback": "no early_stopping window"},
-    "lightning": _TRAINERS | {"schedule": "no step epoch", "logs": "step epoch torchmetrics"},
+    "lightning": _TRAINERS | {"schedule": "no step epoch", "logs": "step epoch torchmetrics", "on_apply": "no yes"},
 }
 FACTORS = {front: {name: text.split() for name, text in factors.items()} for front, factors in _FRONTS.items()}
 

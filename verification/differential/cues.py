@@ -23,6 +23,10 @@ class Launch:
         return NEW_RATE if self.is_second_run and self.case["event"] == "settings" else 1.0
 
     @property
+    def has_new_sizes(self) -> bool:
+        return self.is_second_run and self.case["event"] == "new_sizes"
+
+    @property
     def folder(self) -> str:
         return "forked-out" if self.is_second_run and self.case["event"] == "fork" else "out"
 

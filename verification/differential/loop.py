@@ -15,17 +15,13 @@ import instep.torch
 from harness import log
 
 from .case import STEPS_IN_EPOCH, Case
+from .compiling import compile_step
 from .cues import Launch
 from .data import HELD_OUT, loader_options, numbers_of, sharded
 from .recipe import CLIP, Recipe
-from .stages import GLOBAL_BATCH, Stage, first_position, stages_of
+from .stages import Stage, first_position, sizes_of, stages_of
 
 _POSITIONS = 1024
-_SIZES = {
-    "batch": {"batch": 3},
-    "global_batch": {"global_batch": GLOBAL_BATCH},
-    "micro_batch": {"global_batch": GLOBAL_BATCH, "micro_batch": 2},
-}
 
 
 def train(launch: Launch) -> None:
@@ -45,14 +41,21 @@ def train(launch: Launch) -> None:
         model, *prepared = accelerator.prepare(model, *optimizers, *schedulers)
         optimizers, schedulers = prepared[: len(optimizers)], prepared[len(optimizers) :]
         backward = accelerator.backward
-    options = _options(launch, recipe)
+    sizes = sizes_of(case, are_new=launch.has_new_sizes)
+    options: dict[str, Any] = _options(launch, recipe) | sizes
+    if case.has("compiled_step"):
+        # An inner optimizer's steps are not replayed, so they may run compiled.
+        for optimizer in recipe.optimizers:
+            compile_step(optimizer, may_run=case.front == "diloco")
+        if case.front == "diloco":
+            compile_step(options["outer_optimizer"])
     launch.wait_for_the_others()
     with instep.torch.join(model, optimizers, scheduler=schedulers or None, scaler=scaler, **options) as job:
         for stage in stages_of(case):
-            for step, items in _batches(case, job, stage):
+            for step, items in _batches(case, job, stage, sizes):
                 jobs_step = -(-step.number // case.local_steps)
                 recipe.begin_step(step.number)
-                for loss in _losses(recipe, step, jobs_step, items):
+                for loss in _losses(recipe, step, jobs_step, items, sizes.get("micro_batch", _POSITIONS)):
                     backward(scaler.scale(loss) if scaler else loss)
                 launch.reach(jobs_step, is_after=False)
                 if getattr(step, case["ending"])() and step.number % (STEPS_IN_EPOCH * case.local_steps) == 0:
@@ -72,7 +75,7 @@ def _options(launch: Launch, recipe: Recipe) -> dict[str, Any]:
         log("applied", step=update.step, epoch=update.epoch, tags=tags, loss=float(update["loss"]))
 
     case = launch.case
-    options: dict[str, Any] = {"on_apply": on_apply, "start_step": case.start_step, **_SIZES[case["sizes"]]}
+    options: dict[str, Any] = {"on_apply": on_apply, "start_step": case.start_step}
     if case.has("start") and case["sizes"] == "batch":
         options["start_cursor"] = first_position(case)
     if case.has("clip"):
@@ -88,7 +91,7 @@ def _options(launch: Launch, recipe: Recipe) -> dict[str, Any]:
     return options | {"local_steps": case.local_steps, "outer_optimizer": recipe.outer_optimizer(launch.rate_factor)}
 
 
-def _batches(case: Case, job: Any, stage: Stage) -> Iterator[tuple[Any, list[int]]]:
+def _batches(case: Case, job: Any, stage: Stage, sizes: dict[str, int]) -> Iterator[tuple[Any, list[int]]]:
     size = len(stage.items)
     until = stage.last_step * case.local_steps - 2 * (case["until"] == "rounded")
     if case["data"] == "positions":
@@ -99,19 +102,18 @@ def _batches(case: Case, job: Any, stage: Stage) -> Iterator[tuple[Any, list[int
         data: Any = list(stage.items)
         sampler = instep.torch.Sampler(job, size, seed=case.seed, shuffle=case["data"] == "sampler", **place)
     else:
-        data = sharded(case, stage.items, **({} if case["sizes"] == "batch" else _SIZES[case["sizes"]]))
+        data = sharded(case, stage.items, **({} if case["sizes"] == "batch" else sizes))
         sampler = data.sampler(job, **place)
     loader = DataLoader(data, batch_sampler=sampler, collate_fn=numbers_of, **loader_options(case))
     return ((step, batch or []) for step, batch in sampler.steps(loader, until))
 
 
-def _losses(recipe: Recipe, step: Any, jobs_step: int, items: list[int]) -> Iterator[torch.Tensor]:
+def _losses(recipe: Recipe, step: Any, jobs_step: int, items: list[int], size: int) -> Iterator[torch.Tensor]:
     """Yields each micro-batch's share of the loss, and records the batch."""
     case, total = recipe.case, 0.0
     weight = 0 if case["weight"] == "zero" and step.number % 5 == 0 else recipe.weight(items)
     if case.has("weight"):
         step.weight = weight
-    size = _SIZES[case["sizes"]].get("micro_batch", _POSITIONS)
     for part in (items[start : start + size] for start in range(0, len(items), size)):
         loss = recipe.loss(part) * recipe.weight(part) / recipe.weight(items)
         total += loss.item()

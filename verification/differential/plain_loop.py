@@ -7,7 +7,7 @@ from harness import log
 from .case import NEW_RATE, STEPS, Case
 from .compare import differences
 from .recipe import Recipe
-from .stages import GLOBAL_BATCH, first_position, stages_of
+from .stages import first_position, sizes_of, stages_of
 
 Events = list[SimpleNamespace]
 
@@ -18,7 +18,7 @@ def judge(case: Case, record: dict[str, Events], second_run_after: int | None) -
     by_tag = {batch.tag: batch for batch in record["batch"]}
     counted = {step: [it for it in by_tag.values() if it.tag in dict(applied[step].tags).values()] for step in applied}
     found = differences("steps", list(applied), list(range(case.start_step + 1, case.start_step + STEPS + 1)))
-    found += _check_items(case, counted)
+    found += _check_items(case, counted, second_run_after if case["event"] == "new_sizes" else None)
 
     training = (_DiLoCo if case.front == "diloco" else _Plain)(case)
     losses, evaluations = {}, {}
@@ -38,14 +38,16 @@ def judge(case: Case, record: dict[str, Events], second_run_after: int | None) -
     log("verdict", differences=list(dict.fromkeys(found)))
 
 
-def _check_items(case: Case, counted: dict[int, Events]) -> list[str]:
+def _check_items(case: Case, counted: dict[int, Events], new_sizes_after: int | None) -> list[str]:
     """Each position counts once, a step has its size, and a pass has each item once."""
     positions = sorted(position for batches in counted.values() for it in batches for position in it.positions)
     first = first_position(case)
     found = differences("items/positions", positions, list(range(first, first + len(positions))))
     if case["sizes"] != "batch":
         sizes = {step: sum(len(it.items) for it in batches) for step, batches in counted.items()}
-        found += differences("items/in step", sizes, dict.fromkeys(counted, GLOBAL_BATCH * case.local_steps))
+        are_new = {step: new_sizes_after is not None and step > new_sizes_after for step in counted}
+        expected = {step: sizes_of(case, are_new=it)["global_batch"] * case.local_steps for step, it in are_new.items()}
+        found += differences("items/in step", sizes, expected)
     trained: dict[range, dict[int, int]] = {}
     for step, batches in counted.items():
         data = next(stage.items for stage in stages_of(case) if step <= stage.last_step)

@@ -13,6 +13,7 @@ from .cues import Launch
 from .forked import Forked
 
 MODULES = {"loop": "loop", "diloco": "loop", "trainer": "with_transformers", "lightning": "with_lightning"}
+_STOPS = "restart", "settings", "new_sizes"
 _GROUP_OF_ONE = {"RANK": "0", "WORLD_SIZE": "1", "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": "0"}
 """What `instep run` sets for the workers that it starts itself."""
 
@@ -100,7 +101,7 @@ def run(cluster: Cluster, case: Case, timeout: float) -> int | None:
         if case["event"] != "blackout":
             first.finish()
     job, step, old_files = "job", None, _digests(cluster.dir / "out")
-    if case["event"] in ("restart", "settings"):
+    if case["event"] in _STOPS:
         step = max(map(int, re.findall(r"finished at step (\d+)", first.host.output())))
     if case["event"] == "fork":
         job, step = "fork", case.event_step
@@ -121,7 +122,7 @@ def _answer_the_cue(cluster: Cluster, case: Case, first: _Run) -> None:
     first.wait(lambda: cluster.events("cue") or first.has_ended(), "the event's moment")
     if not cluster.events("cue"):
         raise Failure(f"the job ended before step {case.event_step}")
-    if case["event"] in ("restart", "settings"):
+    if case["event"] in _STOPS:
         _stop(cluster, first)
     if case["event"] == "blackout":
         first.host.kill()

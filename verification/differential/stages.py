@@ -13,6 +13,16 @@ class Stage(NamedTuple):
     last_step: int
 
 
+def sizes_of(case: Case, *, are_new: bool) -> dict[str, int]:
+    """The arguments of `join`. The new ones are those after the event `new_sizes`."""
+    batch, global_batch, micro_batch = (2, 12, 3) if are_new else (3, GLOBAL_BATCH, 2)
+    return {
+        "batch": {"batch": batch},
+        "global_batch": {"global_batch": global_batch},
+        "micro_batch": {"global_batch": global_batch, "micro_batch": micro_batch},
+    }[case["sizes"]]
+
+
 def first_position(case: Case) -> int:
     return case.start_step * case.local_steps * GLOBAL_BATCH
 

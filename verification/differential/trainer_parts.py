@@ -13,6 +13,7 @@ from torch.utils.data import Dataset, DistributedSampler, Sampler, SequentialSam
 from harness import log
 
 from .case import NEW_RATE, STEPS, STEPS_IN_EPOCH, Case
+from .compiling import with_compiled_step
 from .cues import Launch
 from .data import INPUTS, TARGETS, numbers_of, sharded
 
@@ -42,9 +43,12 @@ class Script:
             self.launch.reach(step, is_after=is_after, is_writer=is_writer)
 
     def optimizer(self, parameters: Iterable[torch.Tensor]) -> torch.optim.Optimizer:
-        if self.case["optimizer"] == "adamw":
-            return torch.optim.AdamW(parameters, self.rate)
-        return torch.optim.SGD(parameters, self.rate, momentum=0.9)
+        is_adamw = self.case["optimizer"] == "adamw"
+        kind: Any = torch.optim.AdamW if is_adamw else torch.optim.SGD
+        if self.launch and self.case.has("compiled_step"):
+            kind = with_compiled_step(kind)
+        optimizer: torch.optim.Optimizer = kind(parameters, self.rate, **({} if is_adamw else {"momentum": 0.9}))
+        return optimizer
 
     def data(self) -> tuple[Any, Any]:
         """The training data and its sampler, or `None` for the trainer's own shuffle."""

@@ -27,6 +27,13 @@ class _Module(lightning.LightningModule):
         self.margin = torchmetrics.MeanMetric() if script.case["logs"] == "torchmetrics" else None
         self._script, self._data = script, data
         self._sums: dict[int, torch.Tensor] = {}
+        self.average: torch.Tensor
+        if script.case.has("on_apply"):
+            self.register_buffer("average", self.net.head.weight.detach().clone())
+
+    def move_average(self, _update: object = None) -> None:
+        """With instep, this is `on_apply`."""
+        self.average.lerp_(self.net.head.weight.detach(), 1 / (1 + self.global_step + self.current_epoch))
 
     def configure_optimizers(self) -> Any:
         optimizer = self._script.optimizer(self.parameters())
@@ -62,10 +69,23 @@ class _Module(lightning.LightningModule):
 
     def validation_step(self, batch: Batch) -> None:
         self.log("val", self.net(**batch)["loss"], batch_size=len(batch["items"]))
+        if self._script.case.has("on_apply"):
+            self.log("val_average", self.average.norm(), batch_size=len(batch["items"]))
 
     def on_train_epoch_end(self) -> None:
         """The epoch's checkpoint is saved just after this."""
         self._script.reach(self.global_step, is_after=True, is_writer=self.trainer.is_global_zero)
+
+
+class _Averaging(lightning.Callback):
+    """Stock Lightning's place for what `on_apply` does."""
+
+    _step = 0
+
+    def on_train_batch_end(self, trainer: Any, module: Any, *_: Any, **__: Any) -> None:
+        if trainer.global_step != self._step:
+            self._step = trainer.global_step
+            module.move_average()
 
 
 class _Remembering(Memory, lightning.Callback):
@@ -109,10 +129,12 @@ def _run(script: Script) -> None:
     case, (data, sampler) = script.case, script.data()
     lightning.seed_everything(case.seed, workers=True)
     options: dict[str, Any] = {"max_steps": STEPS} if case["length"] == "steps" else {"max_epochs": EPOCHS}
+    module = _Module(script, data)
     if script.launch:
         from instep.lightning import InstepStrategy
 
-        options["strategy"] = InstepStrategy(global_batch=8 if case["sizes"] == "ranks" else None)
+        on_apply = module.move_average if case.has("on_apply") else None
+        options["strategy"] = InstepStrategy(global_batch=8 if case["sizes"] == "ranks" else None, on_apply=on_apply)
     accumulation = 1 + (case["sizes"] == "accumulated")
     memory, callbacks = _Remembering(case["callback"] == "numpy"), _checkpoints(script)
     if case["callback"] == "early_stopping":
@@ -120,6 +142,8 @@ def _run(script: Script) -> None:
         callbacks.append(EarlyStopping("val", 10.0, patience=6 if case["evaluation"] == "steps" else 3))
     elif case.has("callback"):
         callbacks.append(memory)
+    if case.has("on_apply") and not script.launch:
+        callbacks.append(_Averaging())
     trainer = lightning.Trainer(
         accelerator="cpu",
         precision="64-true",
@@ -135,7 +159,6 @@ def _run(script: Script) -> None:
         enable_model_summary=False,
         **options,
     )
-    module = _Module(script, data)
     if script.launch:
         script.launch.wait_for_the_others()
     trainer.fit(module, _loader(script, data, sampler), DataLoader(Items(case, HELD_OUT), 4, collate_fn=collate))
