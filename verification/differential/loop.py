@@ -44,11 +44,7 @@ def train(launch: Launch) -> None:
     sizes = sizes_of(case, are_new=launch.has_new_sizes)
     options: dict[str, Any] = _options(launch, recipe) | sizes
     if case.has("compiled_step"):
-        # An inner optimizer's steps are not replayed, so they may run compiled.
-        for optimizer in recipe.optimizers:
-            compile_step(optimizer, may_run=case.front == "diloco")
-        if case.front == "diloco":
-            compile_step(options["outer_optimizer"])
+        _compile_steps(recipe, options.get("outer_optimizer"))
     launch.wait_for_the_others()
     with instep.torch.join(model, optimizers, scheduler=schedulers or None, scaler=scaler, **options) as job:
         for stage in stages_of(case):
@@ -66,6 +62,15 @@ def train(launch: Launch) -> None:
             if case["evaluation"] != "aside":
                 _evaluate(recipe, job, stage)
     log("finished", step=job.applied, weights=recipe.weights())
+
+
+def _compile_steps(recipe: Recipe, outer: Any) -> None:
+    """An inner optimizer does run compiled. Two kinds give other numbers then, also without instep."""
+    for optimizer in [outer] if outer else recipe.optimizers:
+        compile_step(optimizer)
+    if outer and recipe.case["optimizer"] not in ("adamw", "handwritten"):
+        for optimizer in recipe.optimizers:
+            compile_step(optimizer, may_run=True)
 
 
 def _options(launch: Launch, recipe: Recipe) -> dict[str, Any]:
