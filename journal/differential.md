@@ -56,3 +56,21 @@ That release refuses any DiLoCo program whose `on_apply` can reach the inner opt
 | 8b604dc4 | 3 | 242 | 8,683 | Nine with the choices of those two, and one of [2903](bugs/2903-kill-loses-an-epochs-log.md). |
 
 Both used those commits' Python with the binaries of 3bd73c1c. Choices were added between the runs, so only seed 3 draws the same cases today.
+
+## Runs after the trainers' contract
+| commit | seed | cases | pairs | differences |
+| --- | --- | --- | --- | --- |
+| e2c23521 | 178294 | 241 | 8,683 | One, of the first kind below. |
+| 8c3314b1 | 813712 | 257 | 9,491 | Four, of the second kind. |
+| 0bd50e02 | 850191 | 260 | 9,491 | None. |
+
+Every case of the three runs was run to its verdict, with the binaries of e2c23521. The last two also drew the event `new_sizes`, a compiled optimizer step, and Lightning's `on_apply`. On 594fb2cb, `loop,1,compiled_step=yes` runs the step compiled, and `loop,1,event=new_sizes,sizes=micro_batch,data=shards` gets `StateMismatch`.
+
+All five differences were mistakes of the test, and each case is the same once that is mended.
+
+| cases | symptom | cause | what changed |
+| --- | --- | --- | --- |
+| `trainer,1759` | A fork has `checkpoint-12` too. | The best checkpoint was from before the fork. So it took one of two places in the stock run's folder, and none in the fork's. | The stock run's folder begins anew at that step. |
+| `diloco,6394`, `1894`, `4517` and `1524` | Other weights with a compiled inner optimizer. | An inner optimizer does run compiled, which the manual now says. Without instep, three compiled steps of AdamW differ by 1e-6, and those of the handwritten optimizer by 0.02, since its count stays 0. | With those two, only the outer optimizer is compiled. |
+
+No case met [the joiner after an early stop](bugs/joiner-after-an-early-stop.md), which needs a very late one.
