@@ -352,12 +352,15 @@ def fork(job):
 def begins_at_a_checkpoint(job):
     """A new job begins at `start_step`. Machines are killed as it is founded, and after its first steps."""
     job.launch(awkward=True)
+    # Each worker has another initial state, so hosts that are all lost before the first step need this flag to go on.
+    flags, job.host_flags = job.host_flags, f"{job.host_flags} --mended 0"
     for kind in () if job.control else ("start", "joined", "try", "apply", "receipt"):
         began = now() * (kind != "start")
         until(lambda kind=kind, began=began: job.newest(kind, began), PATIENCE_S)
         victims = job.chance.choice([job.hosts + job.coordinators, job.hosts] if job.store else [job.hosts])
         with job.killed(victims, "empty" if job.store else "same", job.hosts):
             pass
+    job.host_flags = flags
     job.is_whole("D111", "kills as the job was founded")
     first = job.every("try")[0]["step"]
     job.expect("D111", first == job.settings["dealing"]["start_step"] + 1, f"the job began with step {first}")
