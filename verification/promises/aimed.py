@@ -196,6 +196,12 @@ def only_state_is_ahead(job, ledger):
             job.spoil_store()
             change_disks(job.etcd, ledger)
         time.sleep(15)
+    # Nothing can check a sole survivor's state. The record accepts no loss, so the command may cost no committed step.
+    if not job.steps_come(10) and until(lambda: "instep recover" in job.reason(), 20):
+        offer = job.instep("recover --timeout 20")
+        said = offer.stdout + offer.stderr
+        job.expect("D101", "unverified" in said, f"the job waits, and `instep recover` says: {said.strip()}", fatal=True)
+        job.instep("recover --accept-data-loss --timeout 20")
     job.is_whole("D101 D41", f"the return of the only state, to a ledger that is {ledger}")
     job.await_protection()
     job.end()
