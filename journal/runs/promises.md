@@ -191,3 +191,27 @@ They broke nothing in 198 faults and 337 exports of kept steps. The whole check 
 
 An independent review of the core ran 200 jobs of its own on `3bd73c1c`, with seeds 7000 to 7199, and judged 80 promises, several only in part. In 24,432 committed steps and 1,725 faults and commands, it found no lost step and no wrong result.
 Its judge flagged 39 jobs, all of which changed the state on purpose. Those that were traced follow the manual, but not all were traced.
+
+## The run on e2c23521
+An independent review ran the seed 20270110, which was fixed beforehand, once, with `--minutes 6 --jobs 6`. It took 26 minutes beside a whole run of the tests, at a load of 50 to 97 on 32 cores.
+The three jobs that need 759261fb ran beside it with the same seed. **No committed step was lost, and no worker got a wrong result. But six jobs failed.** Every job ran to a verdict, and no failure is put down to the load.
+
+| jobs | epochs | receipts | faults | exports | promises |
+| --- | --- | --- | --- | --- | --- |
+| 142 | 1,286 | 394,757 | 1,087 | 1,471 | 96 held; **B8, D24, D41, D101, D108 and D111 broken** |
+
+D7 yielded twelve times: nine for a sole survivor, and three for the replacement of one.
+
+**`kept_steps_move` broke D108, and that is open.** The job moved from the disks to a store at step 321. The new term logged five objects as lost in that store, and three answers of status within 0.3 s listed 0, 1 and 15 of the 16 kept steps.
+They warned that the store lacked a part of the others. The disks had them all, and the hosts were just copying them. All 16 were listed again afterwards, and the job went on after every disk was then emptied.
+The judge was not changed, and the job was not run again. Whether 594fb2cb does the same was not tried.
+
+**The three jobs of `only_state_is_ahead` broke B8, D41 and D101.** Each leaves one member with a step that nobody else has hashed, and spoils the store. That member [is no longer believed](../bugs/drift-that-nobody-else-has-hashed.md), so no step came for 60 s.
+The jobs now run `instep recover`, demand that it offers the state as unverified, and allow it no loss. All three then took that path and held, with 4,646 receipts and 27 faults.
+In the failed runs, status named the right command, but gave a missing shard of the log as the reason, and not the message that the manual has for this wait.
+
+**The two jobs of `begins_at_a_checkpoint` broke B8, D24 and D111.** Their workers have random initial states, and every host was killed before the first step. Each later worker then got `StateMismatch`, as the changelog says.
+The hosts that those kills restart now have `--mended 0`. Both then held, with 1,664 receipts and 12 faults. In at least one of them the first kill came after the first step, so that run says little about the flag.
+In the failed runs, status spoke of "step 1", although the jobs began with step 1,235.
+
+The self-test passed its 71 lines before and after the change to `begins_at_a_checkpoint`. The judge is unchanged. No worker that had drifted got `True` from a `flush`, but the check hardly tries that, so D202 rests on its own tests.
