@@ -80,7 +80,7 @@ class DataOrders:
         return found
 
     def find(self, identity: int, sizes: Sizes) -> DataOrder | None:
-        """There are several if one step has been the first to read the same data with different sizes."""
+        """There are several if the same data have entered the job with different sizes in one step."""
         orders = self.by_identity.get(identity, [])
         alike = [order for order in orders if any(stage.sizes == sizes for stage in order.stages)]
         return next(iter(alike or orders), None)

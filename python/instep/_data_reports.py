@@ -14,8 +14,10 @@ from ._data_orders import DataOrder, DataOrders, Sizes, Stage
 from ._tensors import Array
 
 NAME = "instep::data"
-MOST_NEW = 8
+MOST_NEW = 64
 """So many data sets can enter the job in one step. Further ones enter in the next."""
+ONLY_MADE = -1
+"""The `passes` of a set that a member lists, but that enters only if another has read it."""
 _NOTHING = -(2**63)
 _USE = np.dtype(
     [
@@ -44,6 +46,7 @@ class New(NamedTuple):
 
     key: Key
     passes: int
+    """0 if it enters without having been read."""
 
 
 class Report:
@@ -64,9 +67,12 @@ class Report:
         self._fields["negated_first"] = -position
 
     def offer(self, sets: list[New]) -> None:
-        """The upper half of each number ranks the whole list, so the maximum is one member's list and not a blend."""
+        """The upper half of each number ranks the whole list, so the maximum is one member's list and not a blend.
+
+        Only the passes are not ranked. So of equal lists, the maximum has every set that any member has read.
+        """
         rows = np.zeros((MOST_NEW, _NEW_NUMBERS), "<i8")
-        rows[: len(sets)] = [(*each.key, each.passes) for each in sets]
+        rows[: len(sets)] = [(*each.key, each.passes - ONLY_MADE) for each in sets]
         rank = len(sets) << 24 | zlib.crc32(rows[:, :-1].tobytes()) >> 8
         halves = rows.view("<u4").ravel().astype(np.int64)
         self._fields["best"], self._fields["worst"] = (rank << 32) + halves, (-rank << 32) + halves
@@ -96,9 +102,10 @@ class Report:
         for index, use in enumerate(self.uses) if new else ():
             if orders[index].is_finished or max(use["end"], use["is_among_newest"]) <= 0:
                 orders[index] = orders[index]._replace(is_in_use=False)
-        orders += [
-            DataOrder(key.identity, key.size, key.begins_at, passes, (Stage(0, key.sizes),)) for key, passes in new
-        ]
+        # Those that are read come first, since a set with unknown sizes takes the first order of its data.
+        for key, passes in sorted(new, key=lambda each: not each.passes):
+            stages = (Stage(0, key.sizes),)
+            orders.append(DataOrder(key.identity, key.size, key.begins_at, passes, stages, is_in_use=passes > 0))
         return self._orders if tuple(orders) == self._orders.all else DataOrders.of(orders)
 
 
@@ -106,4 +113,4 @@ def _new_sets(numbers: Array) -> list[New]:
     if numbers[0] == _NOTHING:
         return []
     rows = (numbers & 0xFFFFFFFF).astype("<u4").view("<i8").reshape(MOST_NEW, _NEW_NUMBERS).tolist()
-    return [New(key, passes) for *fields, passes in rows if (key := Key(*fields)).size]
+    return [New(Key(*fields), passes + ONLY_MADE) for *fields, passes in rows if passes]

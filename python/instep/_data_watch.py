@@ -11,8 +11,10 @@
 | another | `StateMismatch`. |
 | another than a second member, and neither has made the other's | `StateMismatch`. |
 | one of several that the job tells apart only by their batch sizes, which have changed | `StateMismatch`. |
+| two that share an order, and begin a pass with different sizes | `StateMismatch`. |
 """
 
+import collections
 import contextlib
 from typing import Any, NamedTuple, NoReturn
 
@@ -20,8 +22,8 @@ import numpy as np
 
 from . import _native
 from ._data_board import Key, begin_job
-from ._data_orders import DataOrder, DataOrders
-from ._data_reports import MOST_NEW, NAME, New, Report
+from ._data_orders import DataOrder, DataOrders, Sizes
+from ._data_reports import MOST_NEW, NAME, ONLY_MADE, New, Report
 from ._errors import MismatchError, Refused, StateMismatch
 from ._structure import Structure
 from ._tensors import Array
@@ -52,6 +54,7 @@ class DataWatch:
         self._structure: Structure
         self._matches = _Matches.of(DataOrders(), self.board.rows())
         self._has_had_a_step = False
+        self._has_resumed = False
         self._step: object = None
         self._first_positions: list[int] = []
         self.has_new_sampler = False
@@ -67,12 +70,13 @@ class DataWatch:
     def begin_loop(self) -> None:
         self._reports |= bool(self.board.rows()["made_in"].any())
 
-    def begin_step(self, step: object, samples: list[int]) -> None:
+    def begin_step(self, step: object, number: int, samples: list[int]) -> None:
         self._first_positions, self.has_new_sampler = samples[:1], False
         self.board.publish(self._structure.data)
         header, self._step = self.board.header, step
         if not self._has_had_a_step:
             self._has_had_a_step, self.board.rows()["passes"] = True, 0
+            self._has_resumed = number > 1
         header["steps"] += 1
         header["is_in_a_step"] = 1
 
@@ -94,7 +98,12 @@ class DataWatch:
         if self._matches.orders is not orders or len(self._matches.indexes) != len(rows):
             self._matches = _Matches.of(orders, rows)
         return OwnReport(
-            self._structure, rows, self._matches, self._first_positions, has_new_sampler=self.has_new_sampler
+            self._structure,
+            rows,
+            self._matches,
+            self._first_positions,
+            has_new_sampler=self.has_new_sampler,
+            is_older_job=self._has_resumed and not orders.all,
         )
 
 
@@ -102,8 +111,16 @@ class OwnReport:
     """This worker's report to one step."""
 
     def __init__(
-        self, structure: Structure, rows: Any, matches: _Matches, samples: list[int], *, has_new_sampler: bool
+        self,
+        structure: Structure,
+        rows: Any,
+        matches: _Matches,
+        samples: list[int],
+        *,
+        has_new_sampler: bool,
+        is_older_job: bool,
     ) -> None:
+        """An older job has had steps without saving an order, as under an earlier release."""
         self._structure = structure
         self._rows = rows
         self._has_new_sampler = has_new_sampler
@@ -113,6 +130,8 @@ class OwnReport:
         """The sets that the step has read and the job is not using, with their rows."""
         self._resized: list[int] = []
         """The orders in which the step has begun a pass with new sizes."""
+        self._beginning: dict[int, Key] = {}
+        """For each order in which the step has begun a pass, the set that has."""
         self._new: list[New] = []
         self._handle: int | None = None
         if samples:
@@ -122,7 +141,8 @@ class OwnReport:
         if self._new:
             newest = matches.indexes[rows["made_in"] == rows["made_in"].max()]
             self._report.uses["is_among_newest"][newest[newest >= 0]] = 1
-            self._report.offer(sorted(self._new)[:MOST_NEW])
+            made = rows["key"][(rows["made_in"] > 0) & (matches.indexes < 0)]
+            self._report.offer(_offer(self._new, set(map(Key._make, made.tolist())), is_older_job=is_older_job))
 
     def _note(self, row: Any, index: int) -> None:
         key, end, passes = Key(*row["key"].tolist()), int(row["end_in_a_step"]), int(row["passes"])
@@ -135,18 +155,29 @@ class OwnReport:
             self._new.append(New(key, passes))
             return
         if end and len(alike := self._orders.by_identity[key.identity]) > 1:
-            self._check_are_told_apart(key, alike)
+            self._check_are_told_apart(key, order, alike)
         use = self._report.uses[index]
         use["end"] = max(use["end"], end)
+        if end and passes > order.passes:
+            self._check_begins_pass_alone(key, index)
         if passes > max(order.passes, use["passes"]):
             use["passes"], use["sizes"], use["negated_sizes"] = passes, key.sizes, np.negative(key.sizes)
             self._resized += [index] * (key.sizes != order.stages[-1].sizes)
 
-    def _check_are_told_apart(self, key: Key, alike: list[DataOrder]) -> None:
+    def _check_begins_pass_alone(self, key: Key, index: int) -> None:
+        other = self._beginning.setdefault(index, key)
+        # With one lane, all sizes give the same order.
+        if other != key and any(each.global_batch != each.micro_batch for each in (key, other)):
+            _refuse(
+                f"this step begins a pass of {_in_full(key)}, and of {_in_full(other)}. They share one order in the "
+                f"job, {_HARM}\nhint: give them the same global_batch and micro_batch"
+            )
+
+    def _check_are_told_apart(self, key: Key, own: DataOrder, alike: list[DataOrder]) -> None:
         rows = self._rows[(self._rows["made_in"] > 0) & (self._rows["key"][:, 0] == key.identity)]
         made = {Key(*each).sizes for each in rows["key"].tolist()}
-        jobs = {order.stages[-1].sizes for order in alike}
-        if made - jobs and jobs - made:
+        if _may_be_confused(key.sizes, own, alike, made):
+            jobs = {order.stages[-1].sizes for order in alike}
             sizes = " and ".join("global_batch={}, micro_batch={}".format(*each) for each in sorted(jobs))
             _refuse(
                 f"the job has {len(alike)} orders of {_described(key)}, and only their batch sizes say which is "
@@ -175,7 +206,7 @@ class OwnReport:
             if self._structure.began_earlier and self._orders.find(key.identity, key.sizes) is None:
                 _check_is_read_as_ever(key, row, result.first_position)
         for offer in result.offers():
-            theirs = [each.key for each in offer]
+            theirs = [each.key for each in offer if each.passes]
             only_theirs = [key for key in theirs if key not in made]
             only_own = [each.key for each in self._new if each.key not in theirs]
             if only_theirs and only_own:
@@ -187,6 +218,35 @@ class OwnReport:
             _refuse(
                 f"the members give their data set different batch sizes for its next pass, {_HARM}\n{_SAME_EVERYWHERE}"
             )
+
+
+def _offer(read: list[New], made: set[Key], *, is_older_job: bool) -> list[New]:
+    """All sets without an order, if they fit. Members that have read different ones then still offer equal lists.
+
+    An older job may have read each of two sets that differ only in their sizes. Neither may take the other's order.
+    """
+    counts = collections.Counter(key.identity for key in made)
+    needed = dict.fromkeys([key for key in made if is_older_job and counts[key.identity] > 1], 0) | dict(read)
+    for passes in dict.fromkeys(made, ONLY_MADE) | needed, needed, dict(read):
+        if len(passes) <= MOST_NEW:
+            break
+    return sorted(map(New._make, passes.items()))[:MOST_NEW]
+
+
+def _may_be_confused(sizes: Sizes, own: DataOrder, alike: list[DataOrder], made: set[Sizes]) -> bool:
+    """Whether a set with these sizes may belong to another of the orders than `own`, which it has taken.
+
+    An order that is neither in use nor finished may be that of a set which is only evaluated.
+    """
+    jobs = {order.stages[-1].sizes for order in alike}
+    trained = {order.stages[-1].sizes for order in alike if order.is_in_use or order.is_finished}
+    new, gone = made - jobs, jobs - made
+    if not (own.is_in_use or own.is_finished):
+        return bool(gone & trained or (new and gone))
+    if sizes in jobs:
+        return bool(new and gone & trained)
+    is_the_only_change = len(new) == 1 and gone == trained == {own.stages[-1].sizes}
+    return bool(gone) and not is_the_only_change
 
 
 def _goes_on_where_it_stopped(order: DataOrder, row: Any) -> bool:
