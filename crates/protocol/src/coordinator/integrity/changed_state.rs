@@ -138,9 +138,11 @@ pub fn cause(cx: &Context) -> String {
 pub fn describe(cx: &Context) -> String {
     let step = cx.job.agreed;
     if cx.job.has_failed_first_try() {
-        return "a host that may go on from the saved initial state, since a worker has failed before step 1, or every \
-                host has stopped there. If the program's own state differs, start it with `instep run --mended 0`, or create a new job"
-            .into();
+        return format!(
+            "a host that may go on from the saved initial state, since {}. If the program's own state differs, start it \
+             with `instep run --mended 0`, or create a new job",
+            cause(cx)
+        );
     }
     format!("a mended program, since {}. Start it with `instep run --mended {step}`", cause(cx))
 }
