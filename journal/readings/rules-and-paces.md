@@ -24,3 +24,9 @@ The trainers' replacements have [a page of their own](trainers-contract.md).
 | `5edf1e2b`, `d0a68f9c` | As strict, for programs that have taken the upgrade step. One error became the right result. |
 | `cff28127`, `f8ccb056`, `b0b65b0c` | As strict. Each demands the refusal or the wait, and then the old result. |
 | `6087aa85`, `02415a37`, `2f87b29e`, `00ad0ec5`, `30124692` | They demand less progress, on purpose: an unconfirmed sole survivor went on by itself, and now needs `instep recover`. They allow that command only once the job asks for it, and it may cost no step. Scenario 43 no longer proves that such a wave needs no operator. |
+
+## The differential test and the check of the promises
+| commits | verdict |
+| --- | --- |
+| `2d5c98e4`, `0bd50e02` | As strict. The references were wrong, and the comparisons are unchanged. |
+| `2a0be415`, `bc13bbac` | They follow the two new waits for an operator, and demand the rest as before. No loss of a step is accepted. |
