@@ -25,6 +25,11 @@ from through_faults import meet_faults, run_through_faults
 FAULTS = 4, 10, 20
 
 
+def stock_ddp():
+    """Its port is above those that the system hands out. Lightning's own choice may be gone once its ranks are up."""
+    return mock.patch.dict(os.environ, GLOO_SOCKET_IFNAME="lo", MASTER_PORT=str(61_000 + os.getpid() % 4_000))
+
+
 @pytest.fixture(autouse=True)
 def as_rank_zero(monkeypatch):
     monkeypatch.setattr(rank_zero_only, "rank", 0)
@@ -193,7 +198,7 @@ def test_batches_are_counted_and_metrics_reduced_as_under_ddp(cluster):
         options |= {"accumulate_grad_batches": 2, "limit_train_batches": 11, "val_check_interval": 4}
         fit(module, cluster.dir / name, strategy=strategy, log_every_n_steps=1, enable_progress_bar=False, **options)
 
-    with mock.patch.dict(os.environ, GLOO_SOCKET_IFNAME="lo"):
+    with stock_ddp():
         run("stock", "ddp_spawn", devices=2)
     # The restart is at the end of an epoch, so the new process logs metrics that it has never updated.
     for killed_after in 6, None:
@@ -258,7 +263,7 @@ def fit_with_hooks(folder, module=None, **options):
 def test_the_hooks_around_a_batch_log_as_under_ddp(cluster):
     # The third worker has no batch.
     host = cluster.host(fit_with_hooks, 3, {"folder": str(cluster.dir / "ours")}, min_workers=3)
-    with mock.patch.dict(os.environ, GLOO_SOCKET_IFNAME="lo"):
+    with stock_ddp():
         fit_with_hooks(cluster.dir / "stock", Hooked(), strategy="ddp_spawn", devices=2)
     cluster.finish(host, timeout=800)
     rows = {(step, f"row {row}"): row for step in ("5", "11") for row in range(0, 24, 5)}
