@@ -26,6 +26,13 @@ It then puts the hash in the ledger, and that entry makes the worker load the st
 **If the saved data can't be read again,** that worker used to be believed after 30 s, so a brown-out of the store let a drifted replay become the job's state. Now its hash proves only a reserve, as a sole survivor's does, and its host keeps reading.
 The job waits for that read, for another worker's hash or for `instep recover` (`lone_replays.rs`, whose scripts fail without the fix). A read that has succeeded counts whatever the store lacks, since the host keeps what it has read.
 
+**A spare with a large state** does not hash at every step. It gave up its replay as soon as the members were gone, so `instep recover` lost steps if the saved data was lost too.
+That state is now in doubt, like a disputed one (`host/workers/doubt.rs`), and is dropped only once its host has read all that rebuilds it. If that data can be fetched from nowhere, the state is kept and counts as a lone replay:
+it becomes a reserve, and the job waits as above (`so_does_that_of_a_spare_with_a_large_state`, which fails without the fix). No saved type and no message changed.
+
+Counting it as a lone replay at once would have been shorter. But its last few steps have met no saved hash, so two spares with the same fault could confirm each other while a reload would show that fault. Now they can only if the data is out of reach.
+The leader believes a lone replay of a step that had one member, or after a loop's change to the state. An unchecked state is therefore still dropped at once in those two cases, which docs/limitations.md lists.
+
 An independent test also found that a sole survivor waited for `instep recover` on a sound store, from `instep store` until the next snapshot. Any snapshot of an earlier generation counted as lost. With a store it now counts once it has been looked up
 (`nor_does_it_if_the_snapshot_is_from_before_a_move_to_that_store`).
 

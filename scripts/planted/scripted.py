@@ -234,7 +234,7 @@ SCRIPTED = [
     ),
     scripted(
         "unchecked-learner-succeeds",
-        [Edit("protocol/src/host/attempt/events.rs", "self.forget_unchecked_states();", "")],
+        [Edit("protocol/src/host/attempt/events.rs", "self.doubt_unchecked_states();", "")],
         "a_learner_that_nothing_can_check_loads_the_state_again_without_waiting_for_a_hash",
     ),
     scripted(

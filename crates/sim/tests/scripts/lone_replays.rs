@@ -70,9 +70,8 @@ fn a_replay_that_nothing_can_check_waits_for_the_operator_and_loses_no_step() {
     wait_for_the_operator(1 << 10);
 }
 
-/// An open bug: a spare that does not hash at every step gives its state up before its host has read the saved data.
+/// Such a spare does not hash at every step.
 #[test]
-#[should_panic(expected = "a host or a store that holds Slice 0")]
 fn so_does_that_of_a_spare_with_a_large_state() {
     wait_for_the_operator(16 << 30);
 }
@@ -115,6 +114,21 @@ fn nor_does_it_without_a_store_if_the_lost_hosts_come_back() {
             job.damage_disk(2, |disk| disk.pieces.clear());
             job.run_for(secs(60));
             job.start_all();
+            job.run_until_committed(9);
+            assert_eq!(job.count("drifts healed"), drifts.into());
+        });
+    }
+}
+
+#[test]
+fn a_large_state_that_was_kept_unchecked_is_checked_once_the_lost_object_comes_back() {
+    for drifts in [false, true] {
+        Setup { state_bytes: 16 << 30, ..with_a_spare() }.play(|job| {
+            lose_the_members(job, drifts);
+            let objects = job.store().objects.clone();
+            lose_the_snapshot(job);
+            job.run_until("there is a reserve", |job| job.ledger().reserve.is_some());
+            job.damage_store(|store| store.objects.extend(objects));
             job.run_until_committed(9);
             assert_eq!(job.count("drifts healed"), drifts.into());
         });

@@ -21,7 +21,7 @@ impl Host {
         let is_evicted = |&serial: &Serial| record.is_evicted(WorkerId { host, serial });
         let evicted: Vec<Serial> = self.workers.keys().copied().filter(is_evicted).collect();
         self.for_workers(&evicted, Worker::give_notice);
-        self.forget_unchecked_states();
+        self.doubt_unchecked_states();
         self.supply.follow_record(&self.cx);
         self.catalogue.next_attempt();
         let schedule = match (self.planned.take().filter(|(attempt, _)| *attempt == self.begun), &self.plan) {

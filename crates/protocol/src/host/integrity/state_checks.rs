@@ -138,6 +138,11 @@ impl StateChecks {
         is_unchecked && !has_veterans && job.hash_after(job.agreed).is_none()
     }
 
+    /// Its state after `step` is beyond checking here and can't be loaded again, so only the leader can judge it.
+    pub fn leave_to_leader(&mut self, step: Step) {
+        self.compared = Some(step);
+    }
+
     /// The worker is due a step or a stop, and lacks only a saved hash to be compared with. Returns whether it must load the state
     /// again instead.
     pub fn has_awaited_hash_in_vain(&mut self, now: Time) -> bool {

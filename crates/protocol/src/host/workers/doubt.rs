@@ -7,8 +7,10 @@
 //! | the host's [trial read](crate::host::learning::trial_read) is complete | is dropped, and the worker replays |
 //! | the result's hash is saved, or another step is agreed | is kept, and judged by that hash |
 //! | the dispute ends, or `instep recover` finds no other host with such a state | is kept |
+//! | it is a learner's that no hash has checked, and the saved data can be fetched from nowhere | is kept, and the leader treats it as a lone replay |
 
 use super::Worker;
+use crate::host::learning::supply::Supply;
 use crate::host::learning::trial_read::TrialRead;
 use crate::host::{Context, Host};
 use crate::job_state::Dispute;
@@ -23,6 +25,8 @@ pub(super) enum Doubt {
     Disputed,
     /// No hash of this attempt's result has a majority, and the worker's was `hash`.
     Tied { attempt: AttemptId, hash: u64 },
+    /// It has replayed the newest step without hashing, and the members have gone without saving the result's hash.
+    Unchecked,
 }
 
 impl Worker {
@@ -58,7 +62,32 @@ impl Worker {
         (is_that_state && job.hash_after(job.agreed).is_none()).then_some(dropped.hash)
     }
 
-    /// Applies the table above. `own_hash` is the worker's hash of the whole result, if it has reported one.
+    fn is_beyond_checking(&self, cx: &Context) -> bool {
+        self.sent == Some(cx.job.agreed) && self.checks.is_beyond_checking(&cx.job)
+    }
+
+    /// Applies the last row of the table above. The leader lets nothing but a reserve rest on that state, until another
+    /// computation has the same result or an operator accepts it.
+    pub(super) fn keep_unchecked_state_if_stranded(&mut self, cx: &Context, supply: &Supply) {
+        if self.doubt == Some(Doubt::Unchecked) && self.is_beyond_checking(cx) && supply.strands(cx, None) {
+            self.checks.leave_to_leader(cx.job.agreed);
+        }
+    }
+
+    fn drop_unchecked_state(&mut self, cx: &mut Context, serial: Serial) {
+        self.forget_state();
+        // One whose loop has ended is sent no snapshot until it returns to that loop. If this step has
+        // ended the members' loops, the worker may end its own before it reads the snapshot.
+        let ends_loop = cx.job.step(cx.job.agreed).is_some_and(|step| step.finishes.ends_loop);
+        let is_ending = self.phase.has_result() || (ends_loop && self.phase.rest().is_none());
+        if is_ending && !self.phase.is_released() && !self.is_leaving() {
+            self.handle_tie(cx.job.agreed, None);
+            cx.tell(serial, ToWorker::Unconfirmed);
+            cx.tell(serial, ToWorker::Drifted);
+        }
+    }
+
+    /// Applies the other rows. `own_hash` is the worker's hash of the whole result, if it has reported one.
     pub(super) fn resolve_doubt(
         &mut self,
         cx: &mut Context,
@@ -67,7 +96,9 @@ impl Worker {
         own_hash: Option<u64>,
     ) {
         let (job, dropped_replay) = (&cx.job, self.dropped_replay(cx, serial));
+        let is_beyond_checking = self.is_beyond_checking(cx);
         self.doubt.take_if(|doubt| match *doubt {
+            Doubt::Unchecked => !is_beyond_checking,
             Doubt::Disputed => !job.must_replay() && dropped_replay.is_none(),
             Doubt::Tied { attempt, .. } => attempt != job.last_agreed || job.hash_after(job.agreed).is_some(),
         });
@@ -84,6 +115,7 @@ impl Worker {
                 cx.tell(serial, ToWorker::Unconfirmed);
             }
             Doubt::Tied { hash, .. } => self.handle_tie(cx.job.agreed, Some(hash)),
+            Doubt::Unchecked => return self.drop_unchecked_state(cx, serial),
         }
         cx.tell(serial, ToWorker::Drifted);
     }
@@ -100,6 +132,23 @@ impl Host {
         } else {
             worker.handle_tie(step, Some(hash));
             cx.tell(serial, ToWorker::Drifted);
+        }
+    }
+
+    /// A learner that nothing can check any more is to load the state again, since it may have drifted unnoticed.
+    pub(in crate::host) fn doubt_unchecked_states(&mut self) {
+        let cx = &mut self.cx;
+        // The leader believes a lone replay of any other step, so such a state could never be kept.
+        let is_lone_replay_checked = cx.job.had_several_members() && !cx.job.has_changed_state();
+        for (serial, worker) in &mut self.workers {
+            if !worker.is_beyond_checking(cx) {
+                continue;
+            }
+            if is_lone_replay_checked {
+                worker.doubt = Some(Doubt::Unchecked);
+            } else {
+                worker.drop_unchecked_state(cx, *serial);
+            }
         }
     }
 

@@ -2,6 +2,7 @@
 //! See `coordinator/integrity/second_opinion.rs`.
 
 use super::Worker;
+use super::doubt::Doubt;
 use super::phase::Presence;
 use crate::host::{Context, Host};
 use crate::local::ToWorker;
@@ -53,6 +54,7 @@ impl Worker {
         let is_due = self.sent == Some(step)
             && self.opinion.attempt() != Some(attempt)
             && !(is_member && self.checks.is_checked_at(step))
+            && self.doubt != Some(Doubt::Unchecked)
             && cx.job.wants_second_opinion();
         if is_due && self.may_give_opinion(cx) {
             self.opinion = Opinion::Asked(attempt);
