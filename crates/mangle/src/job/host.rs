@@ -171,6 +171,7 @@ impl Agent {
                     self.machine.handle_promise_saved(ballot, true);
                     self.disk.promised = Some(ballot);
                 }
+                Action::SaveKeepMark(_) => self.machine.handle_keep_mark_saved(),
                 Action::CheckStore { probe, .. } => {
                     store.objects.insert(probe, (vec![probe.probe_key()], PIECE_HEADER_BYTES));
                     self.machine.handle_store_checked(probe, Ok(()));
