@@ -43,7 +43,7 @@ Those are from one run of four at a time, at a load of about 50 on 32 cores. Wit
 | --- | --- | --- |
 | the timeline | means of 20 ms | each slice against the times that the workers record, which holds at any speed; the medians; and the means in the simulator |
 | a takeover among commits by snapshot | 37.8 s between commits, through a proxy that a busy machine slows | the same 37.8 s on the line's clock, where an upload counts by its bytes and all other time in full; and in the simulator |
-| the links | proxies that never stall, as threads of one interpreter | the same, with a process for each proxy |
+| the links | proxies that never stall, as threads of one interpreter | the same; a process for each proxy [was tried and undone](bugs/copies-on-a-starved-slow-link.md) |
 | 56 hosts on one core | one particular core, and was excused if a quarter of it was stolen | a quota of one core over four, with no excuse; and the agent's wake-ups, which a busy machine only lowers |
 | the transformer's example | 280 s in all, of which it needed 111 | 450 s of processor time, of which it needs 177, and 70 s of idle time; and the example's own limit for each stage |
 | the drills of a trace and of faults on workers | joiners within the 2 s for which they stay | a `[[wait]]` stops the schedule until they are members, for 30 s at most; and the 2 s in the simulator |

@@ -31,6 +31,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A stall of etcd beside a waiting leader lifts a stop](4203-etcd-stall-beside-a-waiting-leader-lifts-a-stop.md)
 - [A wrapped training step refuses a callback](4225-wrapped-training-step-refuses-a-callback.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
+- [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
 - [One process of a test run died, and nobody knows why](crash-of-a-test-process.md)
 - [A drill failed a sound job on a slow machine](drill-fails-on-a-slow-machine.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
@@ -54,7 +55,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A second set of shards begins in mid-pass](2402-second-set-of-shards-begins-in-mid-pass.md)
 - [An average of the weights outside the state began again on every restart](average-outside-the-state.md)
 - [A change to the state is dropped without an error if every worker is killed just after it](change-just-before-a-kill.md)
-- [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
 - [A host that is cut off stays after its notice, although its reserve is saved](cut-off-host-stays-after-its-notice.md)
 - [Damage that nobody has read outlasts the hosts](damage-that-the-scrub-has-not-reached.md)
 - [A step that a worker was told is given up gets a receipt](given-up-before-the-fence-is-synced.md)

@@ -9,7 +9,7 @@ The trainers' replacements have [a page of their own](trainers-contract.md).
 | `47201717`, `b675dde8`, `565ff6cb`, `424e8c44`, `b0ae0153`, `3a7bf50d`, `7db7c2c6` | As strict. The steps and the limits on size stay, and processor time and idle time together are below the old time. The length of one sync is no longer limited, and the job does not decide it. |
 | `9d6507dc` | As strict. The means became medians, but every step is now compared with the workers' own times, and the simulator has the means. |
 | `c3f5e6ed` | As strict, together with its script in the simulator. The real test alone would miss a sender that is slower than the line. |
-| `b5f183d8`, `965acfd8` | Stricter. Each now makes sure that its fault has happened. |
+| `b5f183d8`, `965acfd8` | Stricter. Each now makes sure that its fault has happened. The first was later undone, since it failed more often than the old test. |
 | `6cf6bd90` | Stricter. The excuse for stolen time is gone, and the job must still be starved. |
 | `4e413b82` | As strict, together with its script in the simulator. The real joiners get 30 s in place of 2, and both must now have been members. |
 
