@@ -104,7 +104,7 @@ The commits between 2a8d7e20 and a44a96c9 were made again from their final files
 
 ## One pool
 On 594fb2cb, `.ci/run` took 49 minutes on 32 cores. Six stages ran one after another, each with a fixed number of tests at a time, and the first that failed hid all later ones.
-The aim is 20 minutes. **No whole run on a quiet machine has been timed yet.** Everything below was measured while other work held the machine's load between 80 and 135.
+The aim is 20 minutes. [The whole runs](#the-whole-runs) took longer. The table's gains were measured while other work held the machine's load between 80 and 135.
 
 | change | what it gains by itself |
 | --- | --- |
@@ -122,6 +122,14 @@ Two passes ran every test but those marked `alone`, and none failed for the load
 Both kept a core dump of a child of `instep drill`, which had aborted in `Command::spawn` before its `exec`. A test that kills the drill is the likely cause, since the child then has nobody to report to.
 
 The durations in tests/usage.json come from those passes. They were shortened for the load, by half of each test's processor time and by a third at most, so they are estimates until `--record` runs on a quiet machine.
+
+### The whole runs
+| other work on the machine | builds and the simulator | in all | failures |
+| --- | --- | --- | --- |
+| a load of 50 to 80 in all | 15 min 33 s | 34 min 32 s | One of 3,462: a page of the journal had lost its title. |
+| up to 12 cores for the first 14 minutes | 7 min 36 s | 22 min 35 s | Three of 3,488: the fuzzers' hosts ignored a new action, [a slow link carried copies](bugs/copies-on-a-starved-slow-link.md), and scenario 1252 failed for a reason that is not traced. |
+
+In the second, everything else was built after 3 min 19 s, and the pool then waited four minutes for the simulator, whose test programs run one after another. That is the next thing to shorten.
 
 ### Options that were not taken
 - **A scheduler for pytest-xdist.** Each of its 40 workers would collect every test, which takes 20 s, and a worker must be given its next test before it runs the present one. A batch imports only its own file.

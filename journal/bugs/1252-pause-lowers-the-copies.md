@@ -1,6 +1,6 @@
 # A pause lowers the number of copies
 
-Status: fixed.
+Status: open.
 
 **Found by** an independent review of saved data. It was also known as KL9.
 
@@ -21,3 +21,7 @@ A host that returns keeps its older snapshot until the newest has all its copies
 **Test.** Scenarios 1252 and 43 in tests/attacks, and `crates/sim/tests/scripts/lost_copies.rs`.
 
 **Cost.** With the default three copies, a job of five or more hosts that is left with two in silence commits nothing for 40 s, unless a host comes. After that, or once the others' links have closed, it is a job of two hosts, and `survives` says so.
+
+**One later failure is not traced.** In one whole run of the tests, the second case found that the returning host had lost a file of its old snapshot, and that its disk could not be exported. The other two hosts had the job, so no step was lost.
+It had passed in three whole runs under more load, and the 20 runs that ended while looking for the cause passed too. The logs don't say why a state is released. By reading, either the host's 250 MB were short of room for another snapshot, which the rule allows,
+or the leader judged the copies before it counted the returning host. Both conditions are those of 594fb2cb. The next step is to log the reason in `last_state::may_leave_disk`.
