@@ -38,7 +38,7 @@ A sampler is compared by a fingerprint that has the sizes. That now has the job'
 | Those that the worker's own process reads at `step.samples` | It misses pools and loaders, and programs that subtract an offset. |
 | **Those that any process of the worker reads while a step is open** | Chosen. Evaluations and the time between steps are left out. |
 
-A pool may be forked before the state is loaded, and a loader's process may make the data set itself. So a copy of the order at the fork is not enough, and the processes share two memory files (python/instep/_data_board.py).
+A pool may be forked before the state is loaded, and a loader's process may make the data set itself. So a copy of the order at the fork is not enough, and the processes share two memory files (python/instep/_sampling/board.py).
 
 A sampler that takes over begins a whole pass, so other data may enter with it.
 

@@ -5,7 +5,7 @@ Status: current.
 What `get_extra_state` returns was treated in three ways. A plain module got a copy at each load, so the program's own name for the object no longer reached the model. A module with a compiled block kept its equal objects.
 And with such a block or under DiLoCo, the loop could set the numbers, because 0.2.0 had not noticed. That took swapping the job's values in for every read, and gave two wrong models (4133 and 4244).
 
-Now **only `on_apply` changes it, and every load keeps the objects that are equal** (python/instep/torch/_references.py). The swapping is deleted. A loop that sets such a number in each step sets an attribute that is not saved instead, which keeps the job's hashes.
+Now **only `on_apply` changes it, and every load keeps the objects that are equal** (python/instep/torch/_state/references.py). The swapping is deleted. A loop that sets such a number in each step sets an attribute that is not saved instead, which keeps the job's hashes.
 
 ## What failed
 A prototype called `set_extra_state` only if the value differed. But a snapshot's arrays are restored in place before that call, so they always look equal, and what the module derives from them would be stale. So the call is always made, and equal objects are put back afterwards.

@@ -9,16 +9,16 @@ findings needed a fault, except that one needs a worker to join.
 ## Assumptions that did not hold
 | assumption, and where | what broke it | result | now |
 | --- | --- | --- | --- |
-| Loading an optimizer leaves the program's references to it valid (`torch/_training.py`). Every worker loads when it joins, which a fresh plain run never does. | A kept `param_groups[0]`, a tensor `lr`, or a wrapper that shares its base's groups | The rate never changed. A wrong model, in silence | The load refills the same objects |
-| Buffers change only inside a step (`torch/_buffers.py`) | `model.temperature *= 0.5` after `advance` | The next step undid it. A wrong model, in silence | `UsageError`, unless steps also change that buffer |
+| Loading an optimizer leaves the program's references to it valid (`torch/_update/replica.py`). Every worker loads when it joins, which a fresh plain run never does. | A kept `param_groups[0]`, a tensor `lr`, or a wrapper that shares its base's groups | The rate never changed. A wrong model, in silence | The load refills the same objects |
+| Buffers change only inside a step (`torch/_state/buffers.py`) | `model.temperature *= 0.5` after `advance` | The next step undid it. A wrong model, in silence | `UsageError`, unless steps also change that buffer |
 | The buffers are those that there were at `join` | `register_buffer("centre", None)`, set in the first forward pass | No error. By reading, no replay gives the hashes | `UsageError` |
-| An optimizer's parameters are fixed (`torch/_training.py`) | `add_param_group` in `on_apply`, where the guard's own hint sends it | The new group was stepped on the worker's own, summed-up gradients. A wrong model, in silence | `UsageError` |
-| Members that differ in what is frozen submit different tensors (`torch/_gradients.py`) | `if step.number == 10: freeze()`, and one joiner | The zeros that are sent for 100 steps hid the mismatch, and the frozen layer trained to the end | The joiner gets a `UsageError` before its step is agreed |
+| An optimizer's parameters are fixed (`torch/_update/replica.py`) | `add_param_group` in `on_apply`, where the guard's own hint sends it | The new group was stepped on the worker's own, summed-up gradients. A wrong model, in silence | `UsageError` |
+| Members that differ in what is frozen submit different tensors (`torch/_gradients/checks.py`) | `if step.number == 10: freeze()`, and one joiner | The zeros that are sent for 100 steps hid the mismatch, and the frozen layer trained to the end | The joiner gets a `UsageError` before its step is agreed |
 | Every gradient is computed before `advance` (`torch/_job.py`) | `backward` after it | "Finished", and untrained, with no warning | An error if nothing was ever trained, and otherwise a warning |
 | A GAN freezes its discriminator | The usual DCGAN loop, with its two `step()` calls taken out as the guard advises | By reading, the discriminator is trained on both losses | A warning |
 | The loop leaves `step.samples` alone | `step.samples.pop()` for micro-batches | By reading, the worker sent zeros | It is a copy |
 | A program joins once (`_job.py`) | A sweep over two rates in one `instep run` | The second model got the first's weights, took no step, and was "finished" | `UsageError` |
-| A moved version counter means a change (`torch/_guard.py`) | Averaged weights, swapped in and out by `load_state_dict` inside `aside` or between loops | A sound loop was refused | A checksum decides there |
+| A moved version counter means a change (`torch/_checks/guard.py`) | Averaged weights, swapped in and out by `load_state_dict` inside `aside` or between loops | A sound loop was refused | A checksum decides there |
 | `apply` runs to its end | `sys.exit(0)` inside it, as from a handler of SIGTERM | The loop was blamed for a change, and the worker failed | It exits with 0 |
 | The optimizer takes dense gradients | `SparseAdam` | An error only once a step was logged | Refused at `join`, as is L-BFGS |
 | The workers that reach the loop's end are members (`coordinator/leader.rs`) | An evaluation in `aside` after the last step | The job was never recorded as finished, and `status` waited for workers | They finish it ([end-of-a-loop.md](end-of-a-loop.md)) |

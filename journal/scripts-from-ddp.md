@@ -6,7 +6,7 @@ The launcher gives each worker torchrun's variables for a group of one, since Ac
 A leftover `all_reduce` counted 4 of a step's 8 samples (5302). Seeding by `RANK` gave two workers the same 50 batches (5303). And a model whose columns were split over two workers had the second's overwritten at `join`.
 
 ## The rank
-**A program that has asked for its rank must read its samples** (python/instep/_rank.py). If a step ends and no step of this process has read them, it is refused.
+**A program that has asked for its rank must read its samples** (python/instep/_checks/rank.py). If a step ends and no step of this process has read them, it is refused.
 
 | option | why not |
 | --- | --- |
@@ -24,7 +24,7 @@ A rank is asked for through `RANK`, a process group, or Accelerate's `process_in
 It can't see a read before `import instep`, in a shell script or in a spawned process. Nor does it see a program that logs its samples and trains on others. pyarrow reads a list's memory without any call, so a sound program that gives it `step.samples` is refused, and the hint says to copy them.
 
 ## Collectives
-**While a PyTorch program is in a job, its own collectives that move data are refused** (python/instep/torch/_process_groups.py). A group of one is right where each worker has everything, so they are allowed in an evaluation and in the optimizer's step.
+**While a PyTorch program is in a job, its own collectives that move data are refused** (python/instep/torch/_checks/process_groups.py). A group of one is right where each worker has everything, so they are allowed in an evaluation and in the optimizer's step.
 
 - Refusing them only before `advance` would leave the commonest case, a loss or a count of tokens that is summed for the log after the step.
 - Replacing the functions of `torch.distributed` would miss `from torch.distributed import all_reduce`, the functional collectives and compiled code. All of those end in an operator of `c10d`, so the check is a kernel on those operators.

@@ -29,7 +29,7 @@ def run_here(cluster, program, args=None, *, folder="job", env=None):
     finally:
         host.kill()
         instep._rejoining._finished_with.clear()
-        instep._data_board.begin_job()
+        instep._sampling.board.begin_job()
 
 
 @contextlib.contextmanager

@@ -46,7 +46,7 @@ AT_594FB2CB = Release("594fb2cb", "594fb2cb")
 
 @functools.cache
 def probe(**environment: str) -> str:
-    program = "import torch, instep.torch._arithmetic as it; print(it._probe(torch.device('cpu')))"
+    program = "import torch, instep.torch._state.arithmetic as it; print(it._probe(torch.device('cpu')))"
     return subprocess.check_output([sys.executable, "-c", program], env=os.environ | environment, text=True).strip()
 
 

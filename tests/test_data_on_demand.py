@@ -15,7 +15,7 @@ SIZE = 24
 @pytest.fixture(autouse=True)
 def forget_earlier_sets():
     """An earlier test's error may keep its data sets alive, and they would count as made."""
-    instep._data_board._entries.clear()
+    instep._sampling.board._entries.clear()
 
 
 def shards(batch, seed):

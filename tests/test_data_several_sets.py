@@ -16,7 +16,7 @@ def shards(batch, seed=0, size=SIZE):
 
 def run(cluster, program, **args):
     """An earlier error may keep its data sets alive, and they would count as made."""
-    instep._data_board._entries.clear()
+    instep._sampling.board._entries.clear()
     run_here(cluster, program, args)
 
 

@@ -265,7 +265,7 @@ def test_a_late_tensor_goes_to_the_device_of_the_others():
     """PyTorch's "meta" device stands in for an accelerator."""
     import torch
 
-    from instep._restore import Entry, restore_arrays
+    from instep._state.restore import Entry, restore_arrays
 
     weight = Entry("weight", "torch", NUMBERS, torch.empty(12, 20, device="meta"))
     late = [Entry(name, "torch", saved, None) for name, saved in (("m", NUMBERS), ("count", np.array(3.0)))]

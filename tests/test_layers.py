@@ -1,5 +1,6 @@
-"""The walls between the coordinator's folders that ARCHITECTURE.md describes, and that the compiler can't hold."""
+"""The walls between folders that ARCHITECTURE.md describes, and that no compiler holds."""
 
+import ast
 import re
 from pathlib import Path
 
@@ -83,3 +84,65 @@ def test_those_who_hold_the_parts_write_no_field_of_theirs():
 def test_only_the_piece_map_asks_who_has_a_writers_disk():
     askers = {path.name for layer in LAYERS[1:] for path in files_of(layer) if ".on_disk_of(" in code_of(path)}
     assert askers == {"piece_map.rs"}
+
+
+PACKAGE = Path(__file__).parents[1] / "python/instep"
+# Each may import those before it, and those in its own line. A name that ends in a slash stands for the loose files.
+PYTHON_LAYERS = [
+    ["_errors", "_native"],
+    ["_process"],
+    ["_arrays"],
+    ["_state"],
+    ["_checks"],
+    ["_sampling"],
+    ["/"],
+    ["torch/_program"],
+    ["torch/_devices"],
+    ["torch/_sampling"],
+    ["torch/_attributes"],
+    ["torch/_state", "torch/_format_4"],
+    ["torch/_checks"],
+    ["torch/_update"],
+    ["torch/_gradients"],
+    ["torch/", "torch/_diloco"],
+    ["data"],
+    ["_trainers"],
+    ["lightning"],
+    ["transformers"],
+    ["standin"],
+]
+LEVELS = {name: level for level, names in enumerate(PYTHON_LAYERS) for name in names}
+
+
+def layer_of(parts):
+    """The layer of a module, or of a name in one. A folder that is not listed above raises."""
+    depth = 2 if parts[0] == "torch" else 1
+    name = "/".join(parts[:depth])
+    if name == "torch" or not (name in LEVELS or (PACKAGE / name).is_dir()):
+        return "torch/" if depth == 2 else "/"
+    return name
+
+
+def python_imports(path):
+    """What a file imports from the package, also inside functions, as paths below `instep`."""
+    own = ("instep", *path.relative_to(PACKAGE).with_suffix("").parts)
+    for node in ast.walk(ast.parse(path.read_text())):
+        if isinstance(node, ast.ImportFrom):
+            module = (*(own[: -node.level] if node.level else ()), *(node.module.split(".") if node.module else ()))
+            if module[0] == "instep":
+                yield from ((*module[1:], alias.name) for alias in node.names)
+
+
+def test_a_python_folder_imports_only_the_layers_below_it():
+    imports = {(path.relative_to(PACKAGE), target) for path in PACKAGE.rglob("*.py") for target in python_imports(path)}
+    assert (Path("torch/_job.py"), ("_errors", "UsageError")) in imports
+    assert not {
+        (str(file), ".".join(target))
+        for file, target in imports
+        if LEVELS[layer_of(target)] > LEVELS[layer_of(file.with_suffix("").parts)]
+    }
+
+
+def test_the_architecture_names_each_python_folder():
+    text = (PACKAGE.parents[1] / "ARCHITECTURE.md").read_text()
+    assert not [name for name in LEVELS if not name.endswith("/") and f"`{name}`" not in text]

@@ -19,7 +19,7 @@ from torch.utils.data import DataLoader, DistributedSampler
 import instep.torch
 from harness import log
 from harness.cluster import command_for
-from instep import _rank
+from instep._checks import rank as rank_check
 
 DATA = torch.arange(4000.0).sin().view(-1, 4)
 
@@ -52,7 +52,7 @@ def train(batch_of, **options):
 
 
 def forget_who_has_asked():
-    _rank._place[:] = bytes(len(_rank._place))
+    rank_check._place[:] = bytes(len(rank_check._place))
 
 
 def ask_for_the_rank_in_every_way():

@@ -13,7 +13,7 @@ from torch import nn
 
 import instep.torch
 from harness import log
-from instep.torch import _device_state, _transfers
+from instep.torch._devices import device_state, transfers
 
 STEPS = 22
 
@@ -40,9 +40,9 @@ def values(model):
 def train(layers=2, killed_in=None, on_device=(1,)):
     """The workers that are named in `on_device` hash even this small state there, in several groups of chunks."""
     if int(os.environ["LOCAL_RANK"]) in on_device:
-        _device_state.MOST_FETCHED_BYTES = 0
+        device_state.MOST_FETCHED_BYTES = 0
         if layers == 2:
-            _device_state._CHUNK_BYTES, _device_state._CHUNKS_AT_ONCE = 512 << 10, 2
+            device_state._CHUNK_BYTES, device_state._CHUNKS_AT_ONCE = 512 << 10, 2
     model, optimizer, counts = build(layers)
     with instep.torch.join(model, optimizer, batch=1, clip_grad_norm=0.1) as job:
         for step in job.steps(STEPS):
@@ -89,7 +89,7 @@ def make_mistakes():
         # Only the state's hash can show this one.
         "changed": lambda model, optimizer: optimizer.state[model[0].weight]["exp_avg"].data[3, 5].add_(1),
     }
-    _device_state.MOST_FETCHED_BYTES = 0
+    device_state.MOST_FETCHED_BYTES = 0
     for message, mistake in mistakes.items():
         model, optimizer, _ = build(2)
         with pytest.raises(instep.UsageError, match=message), instep.torch.join(model, optimizer, batch=1) as job:
@@ -108,7 +108,7 @@ def test_hidden_writes_to_a_gradient_a_weight_and_one_element_of_a_moment_are_re
 def train_on_two_threads():
     """Each half of the model has a backward pass on a thread of its own, as it would have on two accelerators."""
 
-    def entry_after_a_pause(*fields, make=_transfers._Copy):
+    def entry_after_a_pause(*fields, make=transfers._Copy):
         time.sleep(0.002)
         return make(*fields)
 
@@ -120,7 +120,7 @@ def train_on_two_threads():
         with ThreadPoolExecutor(2) as threads:
             list(threads.map(backward_of, (model[:6], model[6:]), [number] * 2))
 
-    _transfers._Copy, _transfers._BUCKET_BYTES = entry_after_a_pause, 2048
+    transfers._Copy, transfers._BUCKET_BYTES = entry_after_a_pause, 2048
     model, optimizer, _ = build(6)
     with instep.torch.join(model, optimizer, batch=1) as job:
         for step in job.steps(4):

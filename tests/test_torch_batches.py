@@ -5,7 +5,7 @@ import torch
 
 import instep.torch
 from instep import _native
-from instep.torch._buffers import _differ
+from instep.torch._state.buffers import _differ
 
 FLOATS = [torch.float16, torch.bfloat16, torch.float32, torch.float64]
 pytestmark = pytest.mark.skipif(_native.hash_of_layouts([torch.ones(1)]) is None, reason="needs PyTorch 2.10")

@@ -8,8 +8,8 @@ import instep
 import instep.torch
 from harness import first_to, flagged, log, wait_until
 from in_process import run_here
-from instep.torch._buffers import Buffers
-from instep.torch._modules import ModuleTree
+from instep.torch._program.modules import ModuleTree
+from instep.torch._state.buffers import Buffers
 
 
 def line():

@@ -4,7 +4,7 @@ import pytest
 import torch
 
 import instep.torch
-from instep.torch._results import clip
+from instep.torch._update.results import clip
 
 ELEMENTS = (3 << 20) + 5
 
@@ -16,7 +16,7 @@ def joined(dtype=torch.float32):
 
 
 def test_a_gradient_that_the_loop_keeps_is_not_overwritten_by_the_result(monkeypatch):
-    monkeypatch.setattr("instep.torch._results._LARGE_BYTES", ELEMENTS)
+    monkeypatch.setattr("instep.torch._update.results._LARGE_BYTES", ELEMENTS)
     weight, job = joined()
     values = torch.rand(ELEMENTS)
     plain = torch.nn.Parameter(torch.zeros(ELEMENTS))

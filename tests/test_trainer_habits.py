@@ -13,7 +13,7 @@ from instep._trainers.draws import fingerprint_of
 from instep._trainers.epochs import Epochs
 from instep._trainers.loader import StepLoader
 from instep.data import Shards
-from instep.torch._turns import SamplerArguments
+from instep.torch._sampling.turns import SamplerArguments
 from test_transformers import ALONE, llama, make_trainer
 
 pytestmark = pytest.mark.timeout(900)

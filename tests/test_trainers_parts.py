@@ -12,7 +12,7 @@ import pytest
 import torch
 
 import instep
-from instep._local import Local
+from instep._checks.local import Local
 from instep._trainers import pickles
 from instep._trainers.callback_states import CallbackStates
 from instep._trainers.drafts import Draft, Folder

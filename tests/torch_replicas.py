@@ -3,11 +3,11 @@
 import numpy as np
 
 from instep import _native
+from instep._arrays.tensors import from_torch
 from instep._replica import Replica
-from instep._tensors import from_torch
-from instep.torch._stepping import Stepping
-from instep.torch._training import Training
-from instep.torch._wire import GRADIENT, LEFT, LOOP, USED
+from instep.torch._program.wire import GRADIENT, LEFT, LOOP, USED
+from instep.torch._update.replica import Training
+from instep.torch._update.stepping import Stepping
 
 
 class _Update(dict):

@@ -6,7 +6,7 @@ Status: limit.
 - **How it showed.** In one pass over a second `Shards`, with `data.sampler(job)`, 180 of 800 items were never trained. There was no fault.
 - **Cause.** `KeyedSampler.index` (python/instep/data/_sampler.py) overrides the method that subtracts the origin.
 - **Of the same kind.** Samplers that alternated began a new pass at every switch, and a second sampler under DiLoCo began in mid-pass.
-- **Fix.** The state has each sampler's place (python/instep/torch/_turns.py): where its first pass began, and how many positions others have had since. A step submits which sampler yielded each of its local steps. A batch that was fetched ahead is dropped if another's turn has moved that place.
+- **Fix.** The state has each sampler's place (python/instep/torch/_sampling/turns.py): where its first pass began, and how many positions others have had since. A step submits which sampler yielded each of its local steps. A batch that was fetched ahead is dropped if another's turn has moved that place.
 - **Cost.** 32 bytes for each local step, and nine numbers in the state for each of the last 256 samplers.
 - **What is left.**
   - A bare `Shuffle` and `data[position]` are functions of the position alone. If every run of `size` positions were a pass, all passes would have one order. Making them follow the job would break programs that subtract the beginning themselves. A data set can be told with `begins_at=`.

@@ -7,7 +7,7 @@ Status: fixed.
 - **Cause.** Under `instep run`, Accelerate makes a Gloo process group of one rank, and the Trainer's last collective (`store_flos`) comes some 20 ms before the exit. Gloo's thread wakes the caller first, and then frees the tensors, for which it needs the interpreter's lock.
   If it is still waiting for that lock when the shutdown begins, Python ends it with `pthread_exit`, which unwinds through a C++ destructor. A thread that asks later is safe, since PyTorch then leaks the object. So it takes a thread that is starved for just that moment.
 - **How it was traced.** gdb, stopped where the shutdown begins, showed no thread of instep's, and two of Gloo's. A program with one collective, whose Gloo threads had the least priority, then aborted with the same words in one run of three. The scenario's own program did not in three runs, so this is the only cause that was found, and it is not proven to have been that run's.
-- **Fix.** The last of instep's exit handlers releases the lock, and waits until each other thread that is running, or waiting for a core, has gone to sleep once (python/instep/_late_threads.py). That covers any library's threads. It gives up on a thread after half a second of that thread's processor time, and on all after 5 s.
+- **Fix.** The last of instep's exit handlers releases the lock, and waits until each other thread that is running, or waiting for a core, has gone to sleep once (python/instep/_process/late_threads.py). That covers any library's threads. It gives up on a thread after half a second of that thread's processor time, and on all after 5 s.
 
 | other option | why not |
 | --- | --- |

@@ -11,7 +11,7 @@ Who found it was not recorded.
 
 **Cause.** Only what `join` is given is saved.
 
-**Fix.** When the first loop begins, after each of a process's first 16 steps, and after every 32nd step of the job, `torch/_averages.py` lists the process's tensors that have the shape of one chosen
+**Fix.** When the first loop begins, after each of a process's first 16 steps, and after every 32nd step of the job, `torch/_checks/unsaved_averages.py` lists the process's tensors that have the shape of one chosen
 parameter, or of all of them as a vector. An average is wrong only in a process that has missed a part of it, and that makes its own in its first steps, or at the next update. After
 each step it compares up to 128 of their elements. If they have twice in a row moved part of the way straight towards the parameter, and the state
 does not have their values, the worker raises `UsageError`, and is [not restarted](501-restart-hides-a-usage-error.md). The collector lists no NumPy arrays, so each search also looks for those in closures and in the program's own modules and objects, through

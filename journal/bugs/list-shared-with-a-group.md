@@ -7,7 +7,7 @@ Who found it was not recorded.
 
 **Cause.** PyTorch's load copies the groups, and `join` loads the state. The record of [shared containers](shared-dicts-and-lists.md) covered an optimizer's attributes and the entries of its `state`, but not its groups.
 
-**Fix.** The record covers a group's dicts and lists that are attributes too, and a load puts the attribute's container back into the group (`torch/_training.py`, `torch/_optimizers.py`).
+**Fix.** The record covers a group's dicts and lists that are attributes too, and a load puts the attribute's container back into the group (`torch/_update/replica.py`, `torch/_program/optimizers.py`).
 
 **Test.** The case `SharingWithAGroup` in `tests/test_torch_optimizer_objects.py`, which fails without the fix.
 

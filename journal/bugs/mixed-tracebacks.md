@@ -8,7 +8,7 @@ Who found it was not recorded.
 
 **Cause.** Python writes a traceback in dozens of pieces, and with `PYTHONUNBUFFERED` each is a system call.
 
-**Fix.** `instep.join` installs a `sys.excepthook` that lets Python word the traceback and writes it at once (`python/instep/_tracebacks.py`). A hook of the program's own is left alone.
+**Fix.** `instep.join` installs a `sys.excepthook` that lets Python word the traceback and writes it at once (`python/instep/_process/tracebacks.py`). A hook of the program's own is left alone.
 The lines of the `instep` command and of the stand-in now take one write too. Those of the library and of the servers already did, and so do Python's warnings.
 Passing the workers' output through the agent was not tried, since it would change their terminal, their buffering and what happens when nobody reads.
 

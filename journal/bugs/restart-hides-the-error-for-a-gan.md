@@ -8,7 +8,7 @@ that ends within those steps exits with 0 and a wrong model. That breaks D75.
 
 By reading, a GAN whose error comes after ten steps and 30 s never used its restarts up. One that trains its discriminator five times as often gets it in step 12.
 
-**Cause.** The check in `python/instep/torch/_passes.py` needs several steps of one process, and its error was a plain `UsageError`. Only the errors for
+**Cause.** The check in `python/instep/torch/_checks/passes.py` needs several steps of one process, and its error was a plain `UsageError`. Only the errors for
 [a changed state](501-restart-hides-a-usage-error.md) kept the launcher from restarting the worker.
 
 **Fix.** That error is now of the same kind, so the worker is not restarted and no other goes on in its place. So are the adapter's two other errors that take a step to show: for a `backward`

@@ -8,7 +8,7 @@ one item longer on one host, the workers had different maps. Of 1,024 items on t
 and the job exited with 0. A resume with another seed did the same to the pass that was under way.
 
 ## The fix
-`python/instep/torch/_sampling.py` compares the size, the seed and `shuffle` in two places.
+`python/instep/torch/_sampling/arguments.py` compares the size, the seed and `shuffle` in two places.
 - **Among members.** Each step submits an empty tensor whose name has the arguments. A difference is then an ordinary mismatch, which names the ranks
   and both samplers, and no such step is agreed. It ties no step.
 - **With the job.** A second tensor carries the numbers into `apply`, which keeps them in the state. A joiner or a resumed program that has

@@ -16,7 +16,7 @@ Status: open.
 | Steps read wrong values from a tuple, a deep container, a reordered `OrderedDict`, or an object with two places. | Nothing protected these from `set_extra_state`. | Likewise. |
 
 - **Why it was undone.** A repair of the last row passed 59 loops for each of three kinds of `set_extra_state`, but views and ties under DiLoCo stayed wrong. The others need the log to carry all that the hash covers, and the program's `set_extra_state` to restore it. A refusal is less bad than a job that can't be resumed.
-- **What stays.** In a module with a compiled block, a load does not replace an object by an equal one (python/instep/torch/_references.py). Without that, a write by the program's own name missed the model in silence, which 0.2.0 did right. DiLoCo's guard also compares the order of an `OrderedDict`.
+- **What stays.** In a module with a compiled block, a load does not replace an object by an equal one (python/instep/torch/_state/references.py). Without that, a write by the program's own name missed the model in silence, which 0.2.0 did right. DiLoCo's guard also compares the order of an `OrderedDict`.
 - **Cost.** 3301 and 3306 are open again. Each load of such a module walks its attributes, which under DiLoCo is once in each of the job's steps. The time was not measured.
 - **What is left.**
   - In any other module, a load does part the model from the program's name, as in 0.2.0. Keeping the objects there would change the hashes of 0.2.0's steps, so it needs a rule for new jobs only. Two cases of `test_a_dict_may_also_be_a_part_of_the_jobs_extra_state` are expected to fail.

@@ -8,7 +8,7 @@ An independent review found it.
 **Cause.** The searches for [unsaved averages](average-outside-the-state.md) and schedulers held the list of all objects while other threads ran. That list includes tuples that are still
 being built, and Python can't resize a tuple to which anything else refers. Searching after every 32nd step made it frequent.
 
-**Fix.** `objects_of` in `torch/_schedulers.py` makes, filters and drops the list within one call that runs no bytecode.
+**Fix.** `objects_of` in `torch/_program/schedulers.py` makes, filters and drops the list within one call that runs no bytecode.
 
 **Test.** `tests/test_torch_averages.py::test_the_search_does_not_disturb_a_thread_that_is_building_a_tuple`, which fails without the fix.
 

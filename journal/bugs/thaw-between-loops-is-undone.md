@@ -8,7 +8,7 @@ The layer stayed frozen, without an error. An independent review then showed tha
 
 **Cause.** A change of `requires_grad` before a process's first loop counted as made before step 1, so the job's later change won.
 
-**Fix.** The job now records whether its last step has ended a loop, and the flags with which its first loop began. At a loop's end, the table in `torch/_freezing.py` decides whether such a change is new.
+**Fix.** The job now records whether its last step has ended a loop, and the flags with which its first loop began. At a loop's end, the table in `torch/_state/freezing.py` decides whether such a change is new.
 A worker that can't tell waits for the flags of the other members in its first step. If they have made the change, it aborts the attempt and follows them. If no member can tell, that may be an error, which comes before the step is agreed.
 
 **Tests.** In `tests/test_torch_programs.py`, `test_a_thaw_that_may_be_a_line_of_the_setup_is_refused` fails without the fix, and so do the three tests that use `train_alternating`.

@@ -1,6 +1,5 @@
 """Elastic data-parallel training in which every committed step is saved. See docs/api.md."""
 
-from . import _children, _late_threads  # noqa: F401
 from ._errors import (
     DataLost,
     Error,
@@ -14,6 +13,10 @@ from ._errors import (
 )
 from ._job import Job, Outcome, join
 from ._native import Handle, __version__
+from ._process import (
+    children,  # noqa: F401
+    late_threads,  # noqa: F401
+)
 from ._records import Cursor, Membership, Receipt
 from ._replica import Stateful, Update
 from ._step import Buffer, Op, Step

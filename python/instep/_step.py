@@ -8,13 +8,13 @@ from typing import Any, Literal, SupportsFloat, TypeVar
 import numpy as np
 
 from . import _native
+from ._arrays.tensors import Array, numpy_dtype, to_numpy
 from ._callbacks import Callbacks
-from ._data_watch import DataWatch, OwnReport
+from ._checks.rank import are_ignored, ignored_samples_error
 from ._errors import MismatchError, Refused, UnsupportedType, UsageError, whole_number
 from ._native import Handle
-from ._rank import are_ignored, ignored_samples_error
 from ._records import Membership, Receipt, receipt_from
-from ._tensors import Array, numpy_dtype, to_numpy
+from ._sampling.watch import DataWatch, OwnReport
 
 Op = Literal["mean", "sample_mean", "sum", "min", "max"]
 T = TypeVar("T")

@@ -16,20 +16,20 @@ from typing import Any
 PHASES = {
     "loop": [],
     "backward": ["torch:Tensor.backward"],
-    "optimizer": ["instep.torch._wrappers:Wrapper.step"],
-    "on_apply": ["instep.torch._training:Training._after_the_optimizers"],
-    "clip": ["instep.torch._training:Training._unscale_and_clip"],
-    "finish": ["instep.torch._sent_gradients:SentGradients.finish"],
-    "discard": ["instep.torch._sent_gradients:SentGradients.discard"],
-    "guard": ["instep.torch._guard:Guard.check", "instep.torch._guard:Guard.remember"],
+    "optimizer": ["instep.torch._program.wrappers:Wrapper.step"],
+    "on_apply": ["instep.torch._update.replica:Training._after_the_optimizers"],
+    "clip": ["instep.torch._update.replica:Training._unscale_and_clip"],
+    "finish": ["instep.torch._gradients.sending:SentGradients.finish"],
+    "discard": ["instep.torch._gradients.sending:SentGradients.discard"],
+    "guard": ["instep.torch._checks.guard:Guard.check", "instep.torch._checks.guard:Guard.remember"],
     "submit": ["instep.torch._job:Step._submit_the_rest"],
     "advance": ["instep._step:Step.advance"],
     "state_dict": ["instep._replica:Replica.current", "instep._replica:Replica.note_read"],
-    "results": ["instep.torch._results:Results.assign"],
+    "results": ["instep.torch._update.results:Results.assign"],
     "apply": ["instep._replica:Replica.apply"],
     "end": ["instep.torch._job:Job._end_step"],
     "next": ["instep._job:Steps.__next__"],
-    "begin": ["instep.torch._training:Training.begin_step"],
+    "begin": ["instep.torch._update.replica:Training.begin_step"],
 }
 
 

@@ -153,7 +153,7 @@ impl<'a> Children<'a> {
         process.args(&command[1..]).env(AGENT_VARIABLE, self.socket).env(LAUNCH_VARIABLE, launch.to_string());
         process.envs(environment::of_worker(slot, self.options.workers));
         if let Source::Launch { adopt_settings: Some(step), .. } = &self.options.source {
-            // python/instep/torch/_adoption.py reads it.
+            // python/instep/torch/_state/adoption.py reads it.
             process.env("INSTEP_ADOPT_SETTINGS", step.to_string());
         }
         if let Some(threads) = limits::threads_per_worker(self.options.workers) {

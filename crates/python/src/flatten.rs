@@ -2,10 +2,10 @@
 //!
 //! In the tree, `None`, booleans, integers, finite floats, strings and lists are themselves. The rest are
 //! `{"dict": [[key, value], ...]}` sorted by key, `{"tuple": [...]}`, `{"float": "inf"}`, and `{"array": kind}`,
-//! which stands for the next array of the list. `python/instep/_state.py` reads it back.
+//! which stands for the next array of the list. `python/instep/_state/tree.py` reads it back.
 //!
-//! The node of a subclass has a `"class"` too (`python/instep/_classes.py`), and is `{"list": [...]}` for a list and
-//! `{"str": "..."}` for a string. The outermost node has no class, and has the keys of `python/instep/_structure.py`.
+//! The node of a subclass has a `"class"` too (`python/instep/_state/classes.py`), and is `{"list": [...]}` for a list and
+//! `{"str": "..."}` for a string. The outermost node has no class, and has the keys of `python/instep/_state/structure.py`.
 
 use std::borrow::Cow;
 use std::fmt::Write;

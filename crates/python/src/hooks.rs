@@ -1,7 +1,7 @@
 //! The hooks that autograd calls for each parameter, and what they have seen in the present step.
 //!
 //! A plain gradient in host memory is counted, checksummed and submitted without any Python. The rules are explained in
-//! `python/instep/torch/_gradients.py`, which is called back for everything else.
+//! `python/instep/torch/_gradients/checks.py`, which is called back for everything else.
 
 use instep_worker::{DType, Op};
 use parking_lot::Mutex;

@@ -2,7 +2,7 @@
 //!
 //! A write to one of them changes the others, so how they overlap is as much a part of the state as their values.
 //! So are the strides of an array that is not in C order, since sums and products round differently in each order.
-//! `python/instep/_restore.py` reads the description back.
+//! `python/instep/_state/restore.py` reads the description back.
 
 use std::rc::Rc;
 
@@ -10,7 +10,7 @@ use numpy::{PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::prelude::*;
 use smallvec::SmallVec;
 
-/// Where an array's elements lie. The fields are those of `instep._tensors.Layout`.
+/// Where an array's elements lie. The fields are those of `instep._arrays.tensors.Layout`.
 #[derive(FromPyObject)]
 pub struct Layout {
     /// Names the address space, unless that is host memory.

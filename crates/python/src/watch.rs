@@ -1,7 +1,7 @@
 //! Notices which of many Python objects have changed, by comparing the addresses of what each refers to.
 //!
 //! It runs before and after every `apply`, over thousands of dicts for a PyTorch model. It only says where to look:
-//! `python/instep/_changes.py` decides what a change means.
+//! `python/instep/_checks/changes.py` decides what a change means.
 
 use std::ffi::{c_int, c_void};
 use std::sync::OnceLock;

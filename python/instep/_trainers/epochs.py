@@ -13,7 +13,7 @@ from .._errors import StateMismatch, unsupported
 from .._native import note_wrong_arguments
 from ..data import Shards
 from ..data._shards import InOrder
-from ..torch._turns import EpochOrder, SamplerArguments
+from ..torch._sampling.turns import EpochOrder, SamplerArguments
 from .draws import FIRST_PIECE, Draws, digest_of, fingerprint_of
 
 _OF_ALL_ITEMS = SequentialSampler, RandomSampler, DistributedSampler

@@ -10,9 +10,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from .._arrays.tensors import Array
 from .._errors import UsageError
 from .._replica import Update
-from .._tensors import Array
 from ..torch import Step
 
 _CHANGES = "trainer/notes"

@@ -12,8 +12,8 @@ from typing import Any
 
 import torch
 
+from .._checks.objects import is_library
 from .._errors import UsageError
-from .._objects import is_library
 
 _DATA = {
     "builtins": "bool bytearray bytes complex dict float frozenset int list range set slice str tuple",

@@ -4,8 +4,8 @@ from typing import TYPE_CHECKING
 
 from .._errors import UsageError
 from ..torch import Job, Sampler
-from ..torch._claims import Beginning, Claim
-from ..torch._turns import SamplerArguments
+from ..torch._sampling.claims import Beginning, Claim
+from ..torch._sampling.turns import SamplerArguments
 
 if TYPE_CHECKING:
     from ._shards import Shards

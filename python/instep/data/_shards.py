@@ -15,15 +15,15 @@ from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
-from .._data_board import Entry, Key
-from .._data_orders import Sizes, offset_of_passes
+from .._arrays.tensors import Array
 from .._errors import UsageError, whole_number
-from .._tensors import Array
+from .._sampling.board import Entry, Key
+from .._state.data_orders import Sizes, offset_of_passes
 from ._spares import NO_SPARE, spare_of
 
 if TYPE_CHECKING:
     from ..torch import Job, Sampler
-    from ..torch._claims import Beginning
+    from ..torch._sampling.claims import Beginning
 
 _LONGEST_SKIP = 4096
 """A reader goes on over this many items of other workers. After more, the shard is opened again."""

@@ -10,9 +10,9 @@ from typing import Any
 
 import numpy as np
 
+from .._arrays.tensors import Array
 from .._errors import UsageError, whole_number
 from .._native import note_wrong_arguments
-from .._tensors import Array
 from ._content import content_of, sample_rows
 from ._shards import Shards
 

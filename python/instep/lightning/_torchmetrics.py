@@ -15,8 +15,8 @@ from torchmetrics import Metric, MetricCollection
 from torchmetrics.utilities.data import dim_zero_max, dim_zero_min, dim_zero_sum
 from torchmetrics.wrappers import Running
 
+from .._arrays.tensors import Array
 from .._records import Membership
-from .._tensors import Array
 from .._trainers.hooks import replaced
 from .._trainers.members import Members
 from .._trainers.notes import Numbers

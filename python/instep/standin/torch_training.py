@@ -14,8 +14,8 @@ import torch
 
 import instep.torch
 
-from .._tensors import to_torch
-from ..torch._wire import GRADIENT
+from .._arrays.tensors import to_torch
+from ..torch._program.wire import GRADIENT
 from .history import Record, Writer, ranges
 from .pace import Clock, Control, Schedule
 from .plan import Plan

@@ -1,7 +1,7 @@
 """Trains a PyTorch model on instep. See docs/pytorch.md."""
 
-from . import _loader_signals  # noqa: F401
 from ._job import Job, Step, join
 from ._sampler import Sampler, Shuffle
+from ._sampling import loader_signals  # noqa: F401
 
 __all__ = ["Job", "Sampler", "Shuffle", "Step", "join"]

@@ -8,10 +8,10 @@ import torch.utils.data
 
 from .._errors import UsageError, whole_number
 from .._job import Steps
-from ._claims import Beginning, Claim
-from ._fetching import Order, Orders
 from ._job import Job, Step
-from ._turns import Place, SamplerArguments
+from ._sampling.claims import Beginning, Claim
+from ._sampling.fetching import Order, Orders
+from ._sampling.turns import Place, SamplerArguments
 
 _FEISTEL_ROUNDS = 6
 

@@ -16,8 +16,8 @@ import numpy as np
 import torch
 from transformers.trainer_callback import ExportableState
 
-from .._local import Local
-from .._objects import is_library
+from .._checks.local import Local
+from .._checks.objects import is_library
 from .._trainers.hooks import replaced
 from .._trainers.refusals import refusal
 

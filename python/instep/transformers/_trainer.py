@@ -20,7 +20,7 @@ from .._trainers.loader import unsupported
 from .._trainers.run import EXCUSE_SECONDS, is_first_on_host
 from .._trainers.saving import SavesAfterJob
 from ..torch import Job
-from ..torch._plain import sharding_error
+from ..torch._program.plain import sharding_error
 from ._checkpoints import recall_best, save_checkpoint, stale_weights, with_model_card
 from ._evaluation import share_loss
 from ._run import TrainerRun

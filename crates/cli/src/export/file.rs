@@ -107,7 +107,7 @@ impl<'a> Contents<'a> {
     }
 }
 
-/// The arrays whose nodes in a Python worker's tree have a type of their own: see `python/instep/_state.py`.
+/// The arrays whose nodes in a Python worker's tree have a type of their own: see `python/instep/_state/tree.py`.
 fn saved_as_bytes<'a>(outline: &Outline<'a>) -> Vec<&'a str> {
     // Quotes inside the tree's strings are escaped, so only an array's node has this text.
     let nodes = outline.meta.split(r#"{"array":""#).skip(1);

@@ -4,7 +4,7 @@
 | --- | --- |
 | numbers, strings, arrays, random generators | the value |
 | a container, an optimizer, a scheduler, an object that a step has made | its items and attributes |
-| any other object that existed at `join` | a reference. `instep._outside` refuses a step that changes the object |
+| any other object that existed at `join` | a reference. `_checks/outside.py` refuses a step that changes it |
 
 An object that is met twice stays one, and a container that existed at `join` is refilled. A load runs none of the
 program's code, and imports nothing.

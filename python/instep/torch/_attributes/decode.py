@@ -7,10 +7,10 @@ from typing import Any
 
 import torch
 
-from ..._classes import find_member
+from ..._checks.objects import load_generator, refill, set_attributes
 from ..._errors import StateMismatch
-from ..._names import find_named
-from ..._objects import load_generator, refill, set_attributes
+from ..._state.classes import find_member
+from ..._state.names import find_named
 from .known import Form, Known, Missing, own_attributes
 from .values import BASES, VALUES
 

@@ -16,9 +16,9 @@ import numpy as np
 import torch
 from torch.optim.lr_scheduler import LRScheduler
 
+from ..._checks.objects import attributes_of, generator_state
 from ..._errors import changed_state
-from ..._names import name_of
-from ..._objects import attributes_of, generator_state
+from ..._state.names import name_of
 from .known import Inventory, Known, own_attributes
 from .values import BASES, VALUES
 

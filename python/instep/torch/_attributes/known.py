@@ -8,9 +8,9 @@ from typing import Any, NamedTuple
 import torch
 from torch.optim import lr_scheduler
 
-from ..._local import Local
-from ..._objects import attributes_of
-from .._devices import Devices
+from ..._checks.local import Local
+from ..._checks.objects import attributes_of
+from .._devices.placement import Devices
 
 _CALLS = "step", "state_dict", "load_state_dict"
 HOOK_TABLES = [f"_optimizer_{call}_{when}_hooks" for call in _CALLS for when in ("pre", "post")]

@@ -9,12 +9,12 @@ from typing import Any
 import torch
 from torch.optim.lr_scheduler import LRScheduler
 
-from ..._local import Local
+from ..._checks.local import Local
+from ..._checks.objects import generator_state
 from ..._native import Watch
-from ..._objects import generator_state
-from ..._places import Places
-from .._devices import Devices
-from .._optimizers import is_stock
+from ..._state.places import Places
+from .._devices.placement import Devices
+from .._program.optimizers import is_stock
 from .decode import Decoder, missing_object
 from .encode import CONTAINERS, SCALARS, Encoder, JoiningEncoder, Saved
 from .known import Inventory, Known, Missing

@@ -13,7 +13,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
-from ..._objects import attributes_of
+from ..._checks.objects import attributes_of
 
 _PLACEHOLDER = "instep: a time "
 _NO_TIME = 0.001

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from typing import Any
 
-from ..._tensors import Array
+from ..._arrays.tensors import Array
 
 _MADE_IN_STEP = 2
 """A step submitted this for such a change, and 1 for one that was made outside the loops."""

@@ -24,12 +24,12 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim.lr_scheduler import LRScheduler
 from torch.utils.data import DataLoader, Dataset, Sampler
 
+from ..._arrays.tensors import adopt_layouts
+from ..._checks.objects import attributes_of, is_library, set_attributes
 from ..._errors import StateMismatch
-from ..._objects import attributes_of, is_library, set_attributes
-from ..._tensors import adopt_layouts
 from .._attributes.known import HOOK_TABLES
-from .._optimizers import inner_optimizers, parameters_of
-from .._trees import leaves
+from .._program.optimizers import inner_optimizers, parameters_of
+from .._program.trees import leaves
 from .values import Objects, Unsavable, Values, is_own_generator, refilled, saved_generator
 
 ROOT = "optimizer"

@@ -8,15 +8,15 @@ import torch
 from torch.amp.grad_scaler import GradScaler
 from torch.optim.lr_scheduler import ChainedScheduler, LRScheduler, SequentialLR
 
+from ..._arrays.tensors import Array
+from ..._checks.local import Local
 from ..._errors import StateMismatch
-from ..._local import Local
 from ..._replica import Stateful
-from ..._tensors import Array
-from .._extras import Extra
-from .._freezing import Freezing
-from .._optimizers import Order, inner_optimizers, is_stock, layers_of
-from .._schedulers import shows_in
-from .._trees import by_name
+from .._program.optimizers import Order, inner_optimizers, is_stock, layers_of
+from .._program.schedulers import shows_in
+from .._program.trees import by_name
+from .._state.extras import Extra
+from .._state.freezing import Freezing
 from .clocks import marking_clocks
 from .freezing import Changes
 from .optimizers import Attributes, contents, load_optimizer, plain_entries, save_optimizer

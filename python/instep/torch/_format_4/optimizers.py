@@ -9,9 +9,9 @@ from typing import Any
 import torch
 from torch.amp.grad_scaler import GradScaler
 
-from ..._local import Local
-from ..._objects import attributes_of
-from .._optimizers import inner_optimizers, parameters_of
+from ..._checks.local import Local
+from ..._checks.objects import attributes_of
+from .._program.optimizers import inner_optimizers, parameters_of
 from .helpers import PYTORCHS_OWN, Helpers
 from .values import Objects, Unsavable, Values, is_own_generator, loaded_generator, refilled, saved_generator
 

@@ -10,9 +10,9 @@ from typing import Any
 import numpy as np
 import torch
 
-from ..._classes import copied
-from ..._local import Local
-from ..._objects import attributes_of
+from ..._checks.local import Local
+from ..._checks.objects import attributes_of
+from ..._state.classes import copied
 from .clocks import from_placeholder, to_placeholder
 from .values import KIND
 

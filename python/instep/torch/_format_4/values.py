@@ -16,10 +16,10 @@ from typing import Any
 import numpy as np
 import torch
 
-from ..._classes import emptied, find_member
+from ..._checks.objects import attributes_of, generator_state, load_generator, refill, set_attributes
 from ..._errors import StateMismatch
-from ..._names import find_named, name_of
-from ..._objects import attributes_of, generator_state, load_generator, refill, set_attributes
+from ..._state.classes import emptied, find_member
+from ..._state.names import find_named, name_of
 
 KIND = "instep kind"
 LARGEST_INDEX = 1 << 32

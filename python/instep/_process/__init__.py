@@ -1,0 +1,1 @@
+"""The worker's process: its children, threads, memory and stderr."""

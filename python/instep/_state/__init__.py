@@ -1,0 +1,1 @@
+"""The replicated state: how it is described, saved and restored."""

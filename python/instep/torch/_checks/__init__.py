@@ -1,0 +1,1 @@
+"""Checks that refuse a mistaken PyTorch program before it commits a wrong step."""

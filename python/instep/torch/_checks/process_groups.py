@@ -1,0 +1,145 @@
+"""Refuses a program's own collectives while it is in a job, since its process group has no other worker in it.
+
+A group of one gives the right answer where each worker has everything: in an evaluation, and in the optimizer's step.
+See journal/scripts-from-ddp.md.
+"""
+
+import contextlib
+import functools
+import sys
+import weakref
+from collections.abc import Iterator
+from types import FrameType
+from typing import Any
+
+import torch
+
+from ..._errors import UsageError
+from ..._native import note_wrong_arguments
+
+_WITHOUT_DATA = {"barrier", "monitored_barrier_", "check_for_nan"}
+_OWN_USE = (
+    *("torch.nn.parallel.", "torch.autograd.graph.", "torch.distributed.checkpoint."),
+    *("accelerate.data_loader.", "accelerate.utils.random.", "transformers.", "torchmetrics."),
+    *("lightning.", "lightning_fabric.", "pytorch_lightning."),
+)
+"""These modules call collectives whatever the program asks for. `DistributedDataParallel` does so in `backward`."""
+_PASSING_ON = "torch.", "accelerate.", "typing_extensions.", "warnings.", "instep."
+"""The other modules of these call them for their own caller."""
+
+
+def check_is_one_process() -> None:
+    """Raises `UsageError` if the default process group has others in it."""
+    if torch.distributed.is_available() and torch.distributed.is_initialized():
+        if (size := torch.distributed.get_world_size()) > 1:
+            note_wrong_arguments()
+            raise UsageError(
+                f"this worker is in a torch.distributed group of {size} processes. The job gives every worker the same "
+                "model, which would overwrite shards, and the group would not survive the loss of a worker\n"
+                "hint: take init_process_group() out, and give each worker the whole model"
+            )
+
+
+def check_has_no_synced_batch_norm(model: torch.nn.Module) -> None:
+    """In a group of one it calls no collective, and would be a plain BatchNorm in silence."""
+    if any(isinstance(each, torch.nn.SyncBatchNorm) for each in model.modules()):
+        raise UsageError(
+            "SyncBatchNorm is not supported: it would normalize over this worker's samples alone\n"
+            "hint: if that will do, use BatchNorm, whose state has the same names. GroupNorm needs no other worker"
+        )
+
+
+class Collectives:
+    """Watches PyTorch's collectives and Accelerate's from `watch` until `close`."""
+
+    def __init__(self, model: torch.nn.Module) -> None:
+        self._model = model
+        self._trains_in_training_mode = True
+        """It is assumed until this process has computed gradients."""
+        self._assumed_evaluating: str | None = None
+        """A call since the last gradients that was allowed because the model was not in training mode."""
+        self._permits = 0
+        self._undo = contextlib.ExitStack()
+
+    def watch(self) -> None:
+        if torch.distributed.is_available():
+            self._watch_pytorch()
+        if operations := sys.modules.get("accelerate.utils.operations"):
+            self._watch_accelerate(operations)
+
+    def close(self) -> None:
+        self._undo.close()
+
+    def note_trained(self) -> None:
+        """Called when the loop has computed a step's gradients."""
+        self._trains_in_training_mode = self._model.training
+        what, self._assumed_evaluating = self._assumed_evaluating, None
+        if what is not None and not self._model.training:
+            raise _refusal(what)
+
+    @contextlib.contextmanager
+    def allowed(self) -> Iterator[None]:
+        self._permits += 1
+        try:
+            yield
+        finally:
+            self._permits -= 1
+
+    def _watch_pytorch(self) -> None:
+        """Every way to call a collective, be it functional or compiled, ends in an operator of `c10d`."""
+        library: Any = torch.library.Library("c10d", "IMPL")  # type: ignore[no-untyped-call]
+        self._undo.callback(library._destroy)
+        for name in _collective_operators():
+            # PyTorch keeps a kernel's function even after it is removed, and the model must not stay with it.
+            kernel = functools.partial(Collectives._dispatch, weakref.proxy(self), name)
+            library.impl(name, kernel, "BackendSelect", with_keyset=True)
+
+    def _dispatch(self, name: str, keys: Any, *args: Any, **options: Any) -> Any:
+        self._check(f"torch.distributed's {name.strip('_')}")
+        operator = getattr(torch.ops.c10d, name).default
+        return operator.redispatch(keys.remove(torch._C.DispatchKey.BackendSelect), *args, **options)
+
+    def _watch_accelerate(self, operations: Any) -> None:
+        """Without a process group they return their argument. To find that out, each one calls `PartialState`."""
+        original = operations.PartialState
+
+        def state() -> Any:
+            self._check("Accelerate's gather, reduce or broadcast")
+            return original()
+
+        operations.PartialState = state
+        self._undo.callback(setattr, operations, "PartialState", original)
+
+    def _check(self, what: str) -> None:
+        if self._permits or not _is_programs_call(sys._getframe(1)):
+            return
+        if self._model.training or not self._trains_in_training_mode:
+            raise _refusal(what)
+        self._assumed_evaluating = what
+
+
+def _refusal(what: str) -> UsageError:
+    note_wrong_arguments()
+    return UsageError(
+        f"the program has called {what}, which reaches no other worker, since each is a process group of its own\n"
+        'hint: before advance(), use step.submit(name, x, "sum").wait(), step.all_gather() or step.broadcast(). Under '
+        "a trainer, use its logging. If this worker's own value is meant, delete the call. An evaluation of all the "
+        "data may make it after model.eval(), or in `with job.evaluation():`"
+    )
+
+
+@functools.cache
+def _collective_operators() -> list[str]:
+    names = (name.partition("::") for name in torch._C._dispatch_get_all_op_names())
+    return [name for namespace, _, name in names if namespace == "c10d" and name not in _WITHOUT_DATA]
+
+
+def _is_programs_call(frame: FrameType | None) -> bool:
+    while frame is not None:
+        module = f"{frame.f_globals.get('__name__')}."
+        if module.startswith(_OWN_USE):
+            return False
+        if not module.startswith(_PASSING_ON):
+            return True
+        frame = frame.f_back
+    return False

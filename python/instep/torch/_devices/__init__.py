@@ -1,0 +1,1 @@
+"""Moves and hashes tensors that are on an accelerator."""

@@ -1,0 +1,1 @@
+"""DiLoCo, which `local_steps=` turns on."""

@@ -1,0 +1,45 @@
+"""Checksums of gradients, which show a write through `.data`, and whether an edit was only a division."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import torch
+
+from ... import _native
+
+Checksum = tuple[float, int] | torch.Tensor
+"""That of the native hooks, or of `of_any`."""
+
+
+class Reading(NamedTuple):
+    norm: float
+    rest: float
+
+
+def of_any(gradient: torch.Tensor) -> torch.Tensor:
+    """Its norm, which scaling, clamping and masking change, and its sum, which shows a new sign. It doesn't wait."""
+    values = gradient.detach().to_dense()
+    dtype = torch.promote_types(values.dtype, torch.float32)
+    return torch.stack([torch.linalg.vector_norm(values, dtype=dtype), values.sum(dtype=dtype)])
+
+
+def differing(gradients: Mapping[int, tuple[torch.Tensor, torch.Tensor]]) -> list[int]:
+    """The keys of those that no longer have their checksum from `of_any`. It waits once for each device and type."""
+    groups: dict[object, dict[int, tuple[torch.Tensor, torch.Tensor]]] = defaultdict(dict)
+    for key, (gradient, checksum) in gradients.items():
+        groups[checksum.device, checksum.dtype][key] = checksum, of_any(gradient).to(checksum)
+    keys = []
+    for pairs in groups.values():
+        # As bytes, a NaN equals itself.
+        bits = torch.cat([it for pair in pairs.values() for it in pair]).view(torch.uint8).view(len(pairs), 2, -1)
+        keys += [key for key, (before, now) in zip(pairs, bits.cpu().tolist(), strict=True) if before != now]
+    return keys
+
+
+def then_and_now(checksum: Checksum, gradient: torch.Tensor) -> tuple[Reading, Reading]:
+    """An earlier checksum, and one of the same kind of the gradient as it is."""
+    if isinstance(checksum, torch.Tensor):
+        return Reading(*checksum.tolist()), Reading(*of_any(gradient).tolist())
+    now = _native.checksum_of_gradient(gradient.detach().to_dense().cpu().contiguous().as_subclass(torch.Tensor))
+    return Reading(*checksum), Reading(*now or (0, 0))

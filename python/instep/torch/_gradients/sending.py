@@ -1,0 +1,74 @@
+"""Submits each gradient exactly once a step, during backward when it can.
+
+A hook can't know that it is the last: micro-batches and checkpointing fire it again. So a gradient goes early when
+its hook has fired as often as in every earlier step of this many samples. One whose count has varied, or that the
+user edits, is sent last. If a gradient does change after it has gone, the attempt is aborted and done again.
+"""
+
+from typing import Any
+
+import numpy as np
+import torch
+
+from ..._step import Step
+from .._program.optimizers import check_is_real
+from .._program.wire import GRADIENT, USED, gradient_type
+from .._update.replica import Training
+from .checks import Gradients
+
+
+class SentGradients(Gradients):
+    def __init__(self, training: Training, wire_dtype: torch.dtype | None, *, overlap: bool, **checks: Any) -> None:
+        super().__init__(training, wire_dtype, **checks)
+        self._usage = training.usage
+        self._freezing = training.freezing
+        self._results = training.results
+        self._sender = training.sender
+        self._wire_dtype = wire_dtype
+        self._overlap = overlap
+        self._step: Step | None = None
+        self._redoing = False
+
+    def begin_attempt(self, step: Step) -> None:
+        # A redo takes no risk, since every member pays for an abort.
+        self.begin(step, len(step.samples), may_send_early=self._overlap and not self._redoing)
+        self._results.drop_spares()
+        self._step = step
+
+    def discard(self) -> None:
+        self._step = None
+        super().discard()
+        self._sender.discard()
+
+    def close(self) -> None:
+        super().close()
+        self._sender.close()
+
+    def finish(self, step: Step) -> None:
+        """Submits what the hooks have not, or aborts the attempt if they were too hasty."""
+        self._sender.flush()
+        self._redoing = self.check(len(step.samples), step.weight)
+        if self._redoing:
+            step.abort()
+        used = self.used()
+        is_due = used | self._usage.recent(step.number)
+        self._step = step
+        self._hooks.send(step, [it for it in self._hooks.unsent() if self._parameters[it].requires_grad or is_due[it]])
+        rows = [used * _counts(step), self._freezing.to_submit(step.number), *self.pass_rows()]
+        step.submit(USED, np.vstack(rows), "max")
+        self._sender.finish()
+        self._results.keep_spares()
+        self.discard()
+
+    def convert_and_send(self, index: int) -> None:
+        step, name, parameter = self._step, self._names[index], self._parameters[index]
+        assert step is not None
+        check_is_real(name, parameter)
+        dtype, tensor = self._wire_dtype or gradient_type(parameter), parameter.grad
+        if tensor is None or not _counts(step):
+            tensor = torch.zeros(parameter.shape, dtype=dtype, device="cpu")
+        self._sender.send(step, GRADIENT + name, tensor.detach().to_dense(), "sample_mean", dtype)
+
+
+def _counts(step: Step) -> bool:
+    return step.weight > 0 and bool(step.samples)

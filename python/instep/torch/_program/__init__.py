@@ -1,0 +1,1 @@
+"""Reads the program's model, optimizers and schedulers."""

@@ -1,0 +1,41 @@
+"""The names that the adapter submits under."""
+
+import torch
+
+from ... import _native
+
+GRADIENT = "torch/grad/"
+BUFFER = "torch/buffer/"
+USED = "torch/used"
+"""Three flags a parameter, in rows: some worker has a gradient for it, some has frozen it, and some has thawed it.
+
+With several optimizers, the two rows of `Passes.to_submit` follow.
+"""
+CHANGED = "torch/changed"
+"""One flag a buffer: some worker's forward pass changed it."""
+LEFT = "torch/left"
+"""The codes of `Leftovers.end_step`. Steps of format 4 lack it."""
+LOOP = "torch/loop"
+"""See `Freezing.loop_to_submit`. Steps of format 4 lack it."""
+UNCOMPILED = "torch/uncompiled"
+"""Says that `apply` runs no compiled code. Steps of 594fb2cb and earlier releases lack it."""
+LOCAL_STEPS = "torch/local_steps"
+"""Only with `local_steps=`: that number. Steps of earlier versions lack it."""
+MOVED = "torch/moved"
+"""Only with `local_steps=`. Two flags for each parameter that the job does not train: thawed, and moved."""
+MOVEMENT = "torch/movement/"
+HOLDS_SCHEDULE = "torch/holds_schedule"
+"""Only in a step that leaves schedulers as they are if it is skipped: one flag for all of them, or one for each."""
+DEVICES = "torch/devices"
+"""Only if the model is on an accelerator: the step records where the tensors lie. Steps of 0.2.0 lack it."""
+AMENDMENT = "torch/amendment"
+"""Only in a step that changes what the job saves. See `_state/amendments.py`."""
+
+# Before PyTorch 2.10, the native module leaves every tensor to Python, as it does with subclasses and sparse ones.
+if _api := getattr(torch.Tensor, "__dlpack_c_exchange_api__", None):
+    _native.know_tensors((torch.Tensor, torch.nn.Parameter), _api)
+
+
+def gradient_type(parameter: torch.Tensor) -> torch.dtype:
+    """From PyTorch 2.10 on, it may differ from the parameter's own."""
+    return getattr(parameter, "grad_dtype", None) or parameter.dtype

@@ -1,0 +1,1 @@
+"""What a PyTorch job saves, and how a worker loads it."""

@@ -1,0 +1,277 @@
+"""The replicated state of a PyTorch run, and the one function that changes it."""
+
+import functools
+import itertools
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any
+
+import torch
+from torch.amp.grad_scaler import GradScaler
+
+from ..._arrays.tensors import Array
+from ..._checks.local import Local
+from ..._checks.outside import Outside
+from ..._errors import UsageError
+from ..._replica import Stateful, Update
+from ..._step import Step
+from .._attributes import Objects, hooks_of
+from .._checks import rehearsal
+from .._checks.constants import Constants
+from .._checks.guard import Guard
+from .._checks.unsaved_averages import Averages
+from .._devices import device_state
+from .._devices.placement import Devices
+from .._devices.transfers import Sender
+from .._format_4 import Format4, Program
+from .._program.optimizers import Order, is_stock
+from .._program.schedulers import check_all_are_saved, is_scheduler, step_scheduler
+from .._program.trees import by_name
+from .._program.wire import HOLDS_SCHEDULE, LEFT, LOCAL_STEPS, LOOP, UNCOMPILED, USED
+from .._program.wrappers import Wrapper, without_accelerates_count
+from .._sampling.arguments import Sampling
+from .._state.arithmetic import Arithmetic, uncompiled
+from .._state.extras import sort_out
+from .._state.freezing import Freezing
+from .._state.tree import State
+from .optimized_model import Trained
+from .results import Results, check_gradients_are_not_held
+from .stepping import Stepping, can_back_off
+
+_OTHER_STRUCTURE = (
+    "on_apply has added, removed or renamed {name} in the model, so no worker could load the state any more\n"
+    "hint: register parametrizations, pruning masks and buffers before join(), and remove them after the job is closed"
+)
+
+
+class Training(Trained):
+    def __init__(
+        self,
+        model: torch.nn.Module,
+        stepping: Stepping,
+        *,
+        extra_state: Mapping[str, object],
+        on_apply: Callable[[Update], object] | None,
+        local: Sequence[object] = (),
+        start_step: int = 0,
+    ) -> None:
+        optimizers, schedulers, scaler = stepping.optimizers, stepping.schedulers, stepping.scaler
+        declared = Local(local)
+        program = Program(model, optimizers, schedulers, extra_state, declared, on_apply is not None)
+        self._instep_owners = [model, *optimizers]
+        self._instep_has_guard = True
+        self._instep_device_reader = device_state
+        super().__init__(model, stepping, declared)
+        self.results = Results(self.parameters)
+        self._on_apply = on_apply
+        self.local_steps: int | None = None
+        """With how many local steps the job has taken its own, if any."""
+
+        self._names = self._tree.saved_names
+        self.sender = Sender()
+        self.sampling = Sampling()
+        is_fused = all(group.get("fused") for optimizer in optimizers for group in optimizer.param_groups)
+        self._arithmetic = Arithmetic(self._device, is_only_fused=is_fused and not program.runs_own_code())
+        self._apply_uncompiled = uncompiled(Training._apply)
+        self.may_have_compiled = False
+        """Whether the last step was an earlier release's, which ran whatever the program had compiled."""
+        self.freezing = Freezing(self.parameters)
+        self.state = self._make_state(program, start_step)
+
+        objects = self.state.objects
+        check_gradients_are_not_held(self.parameters, objects.save().arrays)
+        held = [it for path, it in (objects.outsiders | objects.at_join).items() if path.startswith("optimizer")]
+        custom = [layer for layer in self._layers if not is_stock(layer)]
+        self._reads_a_clock = bool(custom) and rehearsal.can_read_a_clock(custom, held)
+        self._rehearsals = rehearsal.Rehearsals(self.state, model, self._device)
+        self._fixed_roots = objects.outsiders | objects.owners | {"on_apply": on_apply}
+        # Pruning makes a module's masked weight anew in every step.
+        scratch = Local([*declared.items, *filter(None, [scaler]), *self._masked_names()])
+        self._outside = Outside(
+            self._roots, self.state.places, self.state.read_by_state_dict, scratch, spares_first_values=False
+        )
+        self.guard = Guard(self._tree, self._innermost, scaler, self.state, declared.names, self.leftovers)
+        self.averages = Averages(model, self.parameters, self.optimizers[0], self.state.state_dict)
+        self._wrap(stepping)
+        # A scheduler may hold a wrapper, which that has changed.
+        self.guard.remember()
+
+    def _make_state(self, program: Program, start_step: int) -> State:
+        extras, plain = sort_out(program.extra_state, self._layers, self.buffers)
+        schedulers = by_name("scheduler", self._schedulers)
+        owners = {**by_name("optimizer", self.optimizers), **schedulers, **plain}
+        unchanged: dict[str, Stateful] = {"arithmetic": self._arithmetic, "usage": self.usage}
+        unchanged |= {} if self.scaler is None else {"scaler": self.scaler}
+        parts: dict[str, Stateful] = {"order": Order(self.parameters, self._layers), **unchanged}
+        parts |= {"freezing": self.freezing, "leftovers": self.leftovers}
+        parts["constants"] = Constants(self._tree, program.local)
+        devices = Devices(list(self.parameters.values()), self._layers)
+        return State(
+            self.model,
+            self.buffers,
+            objects=Objects(owners, self.model, list(self.parameters.values()), program.local, devices),
+            devices=devices,
+            schedulers=[*schedulers, *(name for name, it in plain.items() if is_scheduler(it, self._layers))],
+            extras=extras,
+            parts=parts,
+            format_4=functools.cache(
+                lambda: Format4(program, self.parameters, self.freezing, unchanged, reads_a_clock=self._reads_a_clock)
+            ),
+            local=program.local,
+            start_step=start_step,
+            runs_own_code=program.runs_own_code(),
+        )
+
+    def check_schedulers(self, local_optimizers: Sequence[Any] = (), local_schedulers: Sequence[Any] = ()) -> None:
+        def saved() -> list[object]:
+            return [part.state_dict() for part in self.state.extras.values()]
+
+        objects = self.state.objects
+        held = objects.save().paths.keys() | set(map(id, objects.at_join.values()))
+        held |= set(map(id, local_schedulers))
+        check_all_are_saved(self.averages.search, [*self._layers, *local_optimizers], held, saved)
+
+    def close(self) -> None:
+        super().close()
+        self.averages.search.close()
+
+    def state_dict(self) -> dict[str, Any]:
+        local = {"local_steps": self.local_steps} if self.local_steps else {}
+        with self.leftovers.hidden():
+            return self.state.state_dict() | local | self.sampling.state_entries() | self.freezing.state_entries()
+
+    def load_state_dict(self, state: dict[str, Any]) -> None:
+        with self.leftovers.hidden():
+            self.state.load_state_dict(state)
+        self.sampling.load_entries(state)
+        self.freezing.load_entries(state)
+        self.local_steps = state.get("local_steps")
+        # They were those of a step that is not this state's last, and that the job may have given up.
+        self.grad_norm, self.skipped = None, False
+        self._outside.note_load()
+        self.guard.remember()
+
+    def _instep_devices(self, arrays: Mapping[str, Array]) -> Mapping[str, torch.device]:
+        return self.state.devices.in_snapshot(arrays)
+
+    def _instep_ties(self) -> dict[str, Any]:
+        return self.state.with_ties()
+
+    def _instep_set_layout(self, is_format_4: bool) -> None:
+        self.state.is_format_4 = is_format_4
+
+    def _instep_note_difference(self, difference: str | None) -> None:
+        self.state.difference = difference
+
+    def begin_step(self, step: Step) -> bool:
+        """Prepares the model for an attempt. Returns `False` if that is refused already."""
+        goes_on = self.state.begin_step(step)
+        if goes_on is not None:
+            self.guard.remember()
+            if not goes_on:
+                return False
+        self.buffers.reset()
+        self.freezing.begin_step(step.number)
+        self.sampling.begin_step(step.number, has_trained=self.has_trained(), adopts=self.state.adopts_in(step))
+        self.leftovers.begin_step(step.number)
+        return True
+
+    def apply(self, update: Update) -> None:
+        self.may_have_compiled = UNCOMPILED not in update
+        with self.leftovers.hidden(), self.collectives.allowed():
+            if self.may_have_compiled:
+                self._apply(update)
+            else:
+                self._apply_uncompiled(self, update)
+
+    def _apply(self, update: Update) -> None:
+        is_amended = self.state.begin_apply(update)
+        if is_amended:
+            self._outside.note_load()
+            self.guard.remember()
+        self.guard.suspend()
+        is_format_4 = self.state.is_format_4 = LEFT not in update
+        # The first steps may be skipped, while a scaler backs off.
+        is_first = is_amended or not self.usage.has_stepped
+        with self._arithmetic.as_the_job(update.step), self.averages.applying(), self.leftovers.with_hint():
+            scaler = self._take_results(update)
+            with self._outside.watching(update.step), self.freezing.watching() as changed_flags:
+                varying = self._optimize(update, is_first=is_first)
+                if scaler is not None:
+                    scaler.update()
+                with without_accelerates_count():
+                    self._after_the_optimizers(update)
+            if varying is not None:
+                raise rehearsal.not_repeatable(varying)
+            if is_format_4:
+                self.state.format_4().end_step(update.step, changed_flags)
+            for parameter in self.parameters.values():
+                parameter.grad = None
+        self.state.end_apply(update)
+        self.guard.remember()
+
+    def _take_results(self, update: Update) -> GradScaler | None:
+        """Gives the model the step's gradients, flags and buffers. Returns the scaler if it must be updated."""
+        rows = update[USED][:, : len(self.parameters)]
+        # Averaged zeros are not the same as no gradient: AdamW would decay the weight and count the step.
+        gradients, is_finite = self.results.assign(update, rows[0])
+        self.usage.record(update.step, rows[0])
+        self.sampling.apply(update)
+        if LOCAL_STEPS in update:
+            self.local_steps = update[LOCAL_STEPS].item()
+        self.usage.passes.record(rows[3:])
+        if self.state.is_format_4:
+            self.state.format_4().begin_step(update.step, update[USED][1:3])
+        else:
+            self.freezing.apply(rows[1:3], update[LOOP])
+            self.leftovers.apply(update[LEFT])
+        scaler = self._unscale_and_clip(gradients, is_finite=is_finite)
+        # As in plain PyTorch, the optimizers, their hooks and the schedulers see the step's buffers.
+        self.buffers.apply(update, is_skipped=self.skipped)
+        self._mask_weights()
+        return scaler
+
+    def _instep_can_back_off(self) -> bool:
+        return can_back_off(self.scaler)
+
+    def _optimize(self, update: Update, *, is_first: bool) -> str | None:
+        """Returns the name of something that a rehearsal has shown to vary."""
+        step_all = functools.partial(self._step_optimizers, update.step)
+        if self.skipped:
+            return None
+        if self.state.is_format_4:
+            with self.state.format_4().optimizing():
+                for optimizer in self.optimizers:
+                    optimizer.step()
+            return None
+        self.usage.has_stepped = True
+        if not self._reads_a_clock:
+            step_all()
+            return None
+        return self._rehearsals.step(step_all, is_first=is_first, is_replayed=update.replayed)
+
+    def _step_optimizers(self, step: int) -> None:
+        for (name, wrapper), parameters in zip(self._wrappers.items(), self.stepped, strict=True):
+            if not wrapper.step() and not self.guard.has_changed(name, parameters) and wrapper.has_gradients():
+                raise wrapper.skipping_error(step)
+
+    def _after_the_optimizers(self, update: Update) -> None:
+        holds = update[HOLDS_SCHEDULE].tolist() if self.skipped and HOLDS_SCHEDULE in update else [False]
+        for scheduler, is_held in zip(self._schedulers, itertools.cycle(holds)):
+            if not is_held:
+                step_scheduler(scheduler)
+        self.buffers.keep_changes(drops_singular_vectors=self.state.is_format_4)
+        if self._on_apply is not None:
+            # The model's own buffers are scratch, so the callback is given the state's, and its changes are kept.
+            self.buffers.reset()
+            self._on_apply(update)
+            names = self._tree.current().saved_names
+            if names is not self._names and (odd := names ^ self._names):
+                raise UsageError(_OTHER_STRUCTURE.format(name=min(odd)))
+            self.buffers.adopt()
+            self.buffers.reset()
+        self._check_has_same_parameters()
+
+    def _roots(self) -> dict[str, object]:
+        """What a step can reach."""
+        hooks = [hook for layer in self._layers for hook in hooks_of(layer) if not isinstance(hook, Wrapper)]
+        return self._fixed_roots | {f"the optimizer's hook {index}": hook for index, hook in enumerate(hooks)}

@@ -1,0 +1,123 @@
+"""From a step's results to the gradients that the optimizers get."""
+
+import sys
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from itertools import compress
+from typing import Any
+
+import torch
+
+from ..._arrays.tensors import Array
+from ..._errors import UsageError
+from ..._replica import Update
+from .._devices.transfers import fill
+from .._program.wire import GRADIENT, gradient_type
+
+_LARGE_BYTES = 32 << 20
+"""The C library always gets this much from the system, and the page faults take longer than the copy.
+
+To keep smaller gradients made it give more memory back in every step. See journal/torch-hot-path.md.
+"""
+
+
+def _raise_trim_threshold() -> None:
+    """Has glibc keep up to 62 MiB of freed memory, which it otherwise gives back and faults in again in every step.
+
+    Its threshold is twice the largest block under 32 MiB that was ever freed. A program's own settings for `malloc`
+    still hold. See journal/runs/figures-pytorch.md.
+    """
+    torch.empty(_LARGE_BYTES - (1 << 20), dtype=torch.uint8, device="cpu")
+
+
+class Results:
+    def __init__(self, parameters: Mapping[str, torch.nn.Parameter]) -> None:
+        self._names = [GRADIENT + name for name in parameters]
+        self._parameters = list(parameters.values())
+        self._large = [it for it in self._parameters if it.is_cpu and it.numel() * it.itemsize >= _LARGE_BYTES]
+        self._spares: dict[int, torch.UntypedStorage] = {}
+        if any(it.is_cpu for it in self._parameters):
+            _raise_trim_threshold()
+
+    def keep_spares(self) -> None:
+        """Called before this worker's own gradients are dropped. The results may then use their memory."""
+        plain = (it for it in self._large if type(it.grad) is torch.Tensor and it.grad.layout == torch.strided)
+        self._spares = {id(it): it.grad.untyped_storage() for it in plain if it.grad is not None}
+
+    def drop_spares(self) -> None:
+        self._spares.clear()
+
+    def _empty_like(self, parameter: torch.Tensor) -> torch.Tensor:
+        dtype, spare = gradient_type(parameter), self._spares.pop(id(parameter), None)
+        # The variable and the argument are two references. A storage that can't be resized has borrowed its memory.
+        if spare is None or sys.getrefcount(spare) > 2 or torch._C._storage_Use_Count(spare._cdata) > 1:
+            return torch.empty_like(parameter, dtype=dtype)
+        if not (spare.resizable() and parameter.is_contiguous() and type(parameter) is torch.nn.Parameter):
+            return torch.empty_like(parameter, dtype=dtype)
+        return parameter.new_empty(0, dtype=dtype).set_(spare, 0, parameter.shape, parameter.stride())
+
+    def assign(self, update: Update, used: Array) -> tuple[list[torch.Tensor], bool]:
+        """Returns the gradients, and whether all are finite. They are new tensors, since an optimizer may keep them."""
+        flags = used.tolist()
+        # Averaged zeros are not the same as no gradient: AdamW would decay the weight and count the step.
+        for index in (used == 0).nonzero()[0].tolist():
+            self._parameters[index].grad = None
+        parameters = list(compress(self._parameters, flags))
+        results = list(map(update.__getitem__, compress(self._names, flags)))
+        gradients = list(map(self._empty_like, parameters))
+        self.drop_spares()
+        is_finite = fill(gradients, results)
+        for parameter, gradient in zip(parameters, gradients, strict=True):
+            parameter.grad = gradient
+        return gradients, is_finite
+
+
+def check_gradients_are_not_held(parameters: Mapping[str, torch.nn.Parameter], saved: Mapping[str, Any]) -> None:
+    """Refuses a `.grad` whose memory the program reads by another name, since every step makes new gradients.
+
+    An optimizer's `state` may keep the gradient of an earlier step, and expects no new one there.
+    """
+
+    def memory(tensor: object) -> int:
+        is_plain = type(tensor) is torch.Tensor and tensor.layout == torch.strided
+        return tensor.untyped_storage().data_ptr() if is_plain and isinstance(tensor, torch.Tensor) else 0
+
+    held = {memory(each) for name, each in saved.items() if "/state/" not in name}
+    for name, parameter in parameters.items():
+        if (gradient := parameter.grad) is None or not memory(gradient):
+            continue
+        if memory(gradient) in held or (_is_base_held(gradient) and not gradient.any()):
+            raise UsageError(
+                f"the .grad of {name} shares its memory with a buffer of the program's. Every step makes new "
+                "gradients, so that buffer would never get them\nhint: leave .grad at None before join(), and copy "
+                "the gradients into the buffer in the optimizer's step()"
+            )
+
+
+def _is_base_held(view: torch.Tensor) -> bool:
+    """`autograd.grad` returns views too, but of tensors that the program has no name for."""
+    unheld = torch.empty(1, device="cpu")[:]
+    return view._base is not None and sys.getrefcount(view._base) > sys.getrefcount(unheld._base)
+
+
+def are_finite(tensors: Sequence[torch.Tensor]) -> bool:
+    """It waits once for each device."""
+    flags = defaultdict(list)
+    for tensor in tensors:
+        flags[tensor.device].append(tensor.isfinite().all())
+    return all(torch.stack(each).all() for each in flags.values())
+
+
+def clip(gradients: list[torch.Tensor], largest_norm: float) -> float:
+    """Gives the bits of `clip_grad_norm_`, and leaves out its multiplication by one. Returns the norm before."""
+    if not gradients:
+        return 0.0
+    lists: Any = [gradients]
+    groups: list[Any] = [group for [group], _ in torch._C._group_tensors_by_device_and_dtype(lists, False).values()]
+    norms = [torch.stack(torch._foreach_norm(group)).to(gradients[0].device) for group in groups]
+    norm = torch.linalg.vector_norm(torch.cat(norms))
+    factor = largest_norm / (norm + 1e-6)
+    if not factor >= 1:
+        for group in groups:
+            torch._foreach_mul_(group, factor.to(group[0].device))
+    return float(norm)

@@ -1,0 +1,45 @@
+"""What a program hands to `join` for its steps, whether the job takes those or each worker by itself."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import torch
+from torch.amp.grad_scaler import GradScaler
+from torch.optim import Optimizer
+from torch.optim.lr_scheduler import LRScheduler
+
+from ..._errors import UsageError
+from .results import are_finite, clip
+
+
+@dataclass(frozen=True)
+class Stepping:
+    optimizers: Sequence[Optimizer]
+    schedulers: Sequence[LRScheduler] = ()
+    scaler: GradScaler | None = None
+    clip_grad_norm: float | None = None
+
+    def __post_init__(self) -> None:
+        if self.clip_grad_norm is not None and not self.clip_grad_norm > 0:
+            raise UsageError(f"clip_grad_norm must be positive, not {self.clip_grad_norm!r}")
+
+
+def can_back_off(scaler: GradScaler | None) -> bool:
+    """Whether a loss scale that is too high may explain gradients that are not finite."""
+    return scaler is not None and scaler.is_enabled() and scaler.get_scale() >= 1
+
+
+def unscale_and_clip(
+    gradients: list[torch.Tensor],
+    optimizers: Sequence[Optimizer],
+    scaler: GradScaler | None,
+    largest_norm: float | None,
+    *,
+    is_finite: bool,
+) -> tuple[bool, float | None]:
+    """Returns whether the step must be skipped, and the norm before clipping, if there is a `largest_norm`."""
+    if scaler is not None:
+        for optimizer in optimizers:
+            scaler.unscale_(optimizer)
+        is_finite = is_finite and (not scaler.is_enabled() or are_finite(gradients))
+    return not is_finite, None if largest_norm is None else clip(gradients, largest_norm)
