@@ -25,7 +25,7 @@ SIMULATED_CRATES := --profile sim --package instep-sim --package instep-model
 
 .PHONY: build demo wheel lint format attacks tools network-tools clean
 .PHONY: test check test-tools lint-tools lint-rust lint-python build-rust-tests build-sim-tests
-.PHONY: test-rust test-rust-units test-sim test-sim-sample test-python test-scenarios test-judge test-oldest test-minio test-deploy
+.PHONY: test-rust test-rust-units test-sim test-sim-units test-sim-sample test-python test-scenarios test-judge test-oldest test-minio test-deploy
 
 build: .venv/run.installed
 	cargo build --release --package instep-cli --package instep-python
@@ -105,8 +105,18 @@ test-rust-units: tools
 	cargo test $(REAL_TIME_CRATES) --no-fail-fast --lib --bins -- --test-threads 4
 
 # These read no clock, so they can make do with the processor time that the compilers leave.
+# Their programs run side by side, since cargo runs one at a time, and each ends with a few long tests.
+TEST_SIM := nice -n 19 cargo test $(SIMULATED_CRATES) --no-fail-fast
+SIM_PROGRAMS := $(basename $(notdir $(wildcard crates/sim/tests/* crates/model/tests/*)))
 test-sim: build-sim-tests
-	nice -n 19 cargo test $(SIMULATED_CRATES) --no-fail-fast
+	$(MAKE) --jobs --keep-going --output-sync=target test-sim-units $(SIM_PROGRAMS:%=test-sim-program-%)
+
+test-sim-units:
+	$(TEST_SIM) --lib --bins
+	$(TEST_SIM) --doc
+
+test-sim-program-%:
+	$(TEST_SIM) --test $*
 
 test-sim-sample: build-sim-tests
 	nice -n 19 cargo test $(SIMULATED_CRATES) --no-fail-fast --lib --test scripts
