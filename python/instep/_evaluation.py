@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import numbers
 import reprlib
 import sys
@@ -11,6 +12,7 @@ from typing import Any
 
 from . import _native
 from ._errors import Error, UnsupportedType, whole_number
+from ._process.group import gather
 
 Sums = dict[str, int | float]
 Evaluator = Callable[[range], Mapping[str, Any]]
@@ -19,7 +21,9 @@ _MOST_BYTES = 1 << 20
 """Sums pass through the leader, which must carry no bulk data."""
 
 
-def evaluate(job: _native.Job, fn: Evaluator, items: int, name: str | None, passed_until: int | None) -> Sums:
+def evaluate(
+    job: _native.Job, fn: Evaluator, items: int, name: str | None, passed_until: int | None, *, is_sharded: bool = False
+) -> Sums:
     """`passed_until` is the `until` of the worker's last loop, if the job was already beyond it.
 
     A restarted worker runs through such loops with the newest state, so their evaluations are not those of that step.
@@ -31,12 +35,34 @@ def evaluate(job: _native.Job, fn: Evaluator, items: int, name: str | None, pass
     try:
         task = job.continue_evaluation(None)
         while isinstance(task, tuple):
-            task = job.continue_evaluation(_as_sums(fn(range(*task))))
+            task = job.continue_evaluation(_compute(fn, range(*task), is_sharded))
     finally:
         # The job's next call reports a lost agent.
         with contextlib.suppress(Error):
             job.end_evaluation()
-    return _as_sums(fn(range(items))) if task is None else task
+    return _compute(fn, range(items), is_sharded) if task is None else task
+
+
+def _compute(fn: Evaluator, share: range, is_sharded: bool) -> Sums:
+    """The sums of a share, which is cut among the worker's processes."""
+    process, processes = _native.place_in_group()
+    if processes == 1 or not share:
+        return _as_sums(fn(share))
+    each, extra = divmod(len(share), processes)
+    if is_sharded:
+        # Every pass has collectives, so all get equally many items. Those that get none of the last repeat another's.
+        own = [_as_sums(fn(share[process * each :][:each]))] if each else []
+        if extra:
+            last = _as_sums(fn(share[each * processes + process % extra :][:1]))
+            own += [last] if process < extra else []
+    else:
+        items = share[process * each + min(process, extra) :][: each + (process < extra)]
+        own = [_as_sums(fn(items))] if items else []
+    total: Sums = {}
+    for sums in itertools.chain.from_iterable(gather("the sums of an evaluation", own)):
+        for key, number in sums.items():
+            total[key] = total.get(key, 0) + number
+    return total
 
 
 def _label(name: str | None, passed_until: int | None) -> int:

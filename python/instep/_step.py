@@ -13,6 +13,7 @@ from ._callbacks import Callbacks
 from ._checks.rank import are_ignored, ignored_samples_error
 from ._errors import MismatchError, Refused, UnsupportedType, UsageError, whole_number
 from ._native import Handle
+from ._process.group import gather
 from ._records import Membership, Receipt, receipt_from
 from ._sampling.watch import DataWatch, OwnReport
 
@@ -99,6 +100,16 @@ class Step(_native.Submitter):
         self._weight = int(weight) if weight.is_integer() else weight
 
     @property
+    def _is_padding(self) -> bool:
+        """Whether this process only repeats the samples of process 0, so that a sharded model can make its passes."""
+        return self._job.is_padding()
+
+    @property
+    def _share_weight(self) -> float:
+        """What this process adds to its worker's weight."""
+        return 0 if self._is_padding else self._weight
+
+    @property
     def membership(self) -> Membership:
         """Reading it ties this worker's step to that epoch: a resize then refuses it."""
         if self._membership is None:
@@ -142,12 +153,26 @@ class Step(_native.Submitter):
             raise UnsupportedType(f"submit_group takes a mapping from name to tensor, not a {type(tensors).__name__}")
         return {name: self.submit(name, tensor, op) for name, tensor in tensors.items()}
 
-    def buffer(self, name: str, shape: int | Sequence[int], dtype: Any = "float32", op: Op = "mean") -> Buffer:
-        """Room for a tensor: fill its `array`, then call its `submit`."""
+    def buffer(
+        self,
+        name: str,
+        shape: int | Sequence[int],
+        dtype: Any = "float32",
+        op: Op = "mean",
+        *,
+        part: range | None = None,
+    ) -> Buffer:
+        """Room for a tensor: fill its `array`, then call its `submit`.
+
+        Args:
+            part: In a worker of several processes, the elements that this one writes, counted in C order. `array` is
+                then flat. The parts must cover the tensor once, and are taken as the whole worker's values.
+        """
         _check_name(name)
         _check_text(op=op)
         extents = [whole_number("an extent", extent) for extent in (shape if isinstance(shape, Sequence) else [shape])]
-        return Buffer(self, *self._job.reserve(self._ticket, name, extents, numpy_dtype(dtype), op))
+        ends = None if part is None else _ends_of(part)
+        return Buffer(self, *self._job.reserve(self._ticket, name, extents, numpy_dtype(dtype), op, ends))
 
     def broadcast(self, name: str, tensor: T, root: int = 0) -> Handle[T]:
         """The result is the tensor of rank `root`; the others give one of the same shape and type. Ties the step."""
@@ -166,10 +191,12 @@ class Step(_native.Submitter):
         _check_name(name)
         array, convert = to_numpy(tensor, name)
         rows, rank = np.atleast_1d(array), self.membership.rank
+        rows = rows[:0] if self._is_padding else rows
+        process, by_process = _native.place_in_group()[0], gather(f"the lengths of {name}", len(rows))
         lengths = np.zeros(len(self.membership.members), np.int64)
-        lengths[rank] = len(rows)
+        lengths[rank] = sum(by_process) if process == 0 else 0
         lengths = self._submit(f"{_INTERNAL}lengths of {name}", lengths, "sum").wait()
-        start = lengths[:rank].sum()
+        start = lengths[:rank].sum() + sum(by_process[:process])
         whole = np.zeros((lengths.sum(), *rows.shape[1:]), rows.dtype)
         whole[start : start + len(rows)] = rows
         index = self._job.submit(self._ticket, name, whole, "instep::gather", 0)
@@ -242,6 +269,12 @@ def checked_records(records: object) -> list[str]:
             )
         _check_text(records=name)
     return sorted(set(records))
+
+
+def _ends_of(part: object) -> tuple[int, int]:
+    if not isinstance(part, range) or part.step != 1:
+        raise UnsupportedType(f"part must be a range of elements without a step, not {reprlib.repr(part)}")
+    return whole_number("the start of part", part.start), whole_number("the stop of part", part.stop)
 
 
 def _real_number(name: str, value: Any) -> float:

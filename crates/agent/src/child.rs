@@ -1,7 +1,8 @@
 //! One launch of the training program: the launcher's child, and the workers that have attached from it.
 //!
 //! The child is either the worker itself or a wrapper, such as a shell script. A wrapper can end before its worker,
-//! and can hide its worker's failure, so a launch has ended only when both have, and is judged by both.
+//! and can hide its worker's failure, so a launch has ended only when both have, and is judged by both. A group has a
+//! child for each of its processes, and its head is the worker that attaches.
 
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
@@ -11,8 +12,11 @@ use std::time::Duration;
 use instep_protocol::{Serial, Step};
 use instep_worker::status::{LoopPhase, StatusPage};
 use rustix::process::{Pid, Signal};
+use tokio::time::Instant;
 
+use crate::environment::Rendezvous;
 use crate::limits::oom_kills;
+use crate::processes::{Processes, has_died_of};
 
 /// How often a host that is due to end looks for hung workers. Looks are counted, so a pause of the host counts once.
 pub const HANG_CHECK: Duration = Duration::from_secs(1);
@@ -124,12 +128,15 @@ pub fn judge_by_anonymous_worker(child: &Child, workers: &mut Vec<AttachedWorker
 }
 
 pub struct Child {
+    /// That of process 0.
     pub pid: Option<Pid>,
+    pub processes: Processes,
+    /// Only a group has one.
+    rendezvous: Option<Rendezvous>,
     pub slot: u32,
     /// Restarts of its slot since a worker there was last healthy.
     pub restarts: u32,
     pub given_up: bool,
-    pub exit: Option<ExitStatus>,
     /// Oldest first. One that has exited is forgotten when another attaches, which may be its replacement.
     workers: Vec<AttachedWorker>,
     starting_since_notice: Duration,
@@ -140,18 +147,47 @@ pub struct Child {
 }
 
 impl Child {
-    pub fn new(pid: Option<Pid>, slot: u32, restarts: u32) -> Self {
+    pub fn new(processes: Processes, rendezvous: Option<Rendezvous>, slot: u32, restarts: u32) -> Self {
+        let pid = processes.running().next();
         let (workers, starting_since_notice) = Default::default();
         Self {
             pid,
+            processes,
+            rendezvous,
             slot,
             restarts,
             given_up: false,
-            exit: None,
             workers,
             starting_since_notice,
             is_killed_after_notice: false,
             earlier_oom_kills: oom_kills(),
+        }
+    }
+
+    /// In a group that has failed, it names the process that was the first to.
+    pub fn name(&self) -> String {
+        match self.processes.first_failure().filter(|_| self.rendezvous.is_some()) {
+            Some(first) => format!("worker {} (process {}, pid {})", self.slot, first.process, Pid::as_raw(first.pid)),
+            None => format!("worker {} (pid {})", self.slot, Pid::as_raw(self.pid)),
+        }
+    }
+
+    pub fn handle_exit(&mut self, process: u32, exit: ExitStatus, has_notice: bool) {
+        self.processes.handle_exit(process, exit, has_notice && self.has_attached(), Instant::now());
+    }
+
+    /// Once a process of a group has ended, and the others can't go on without it.
+    pub fn kill_rest_of_group(&mut self) {
+        let now = Instant::now();
+        if self.workers.iter().any(|worker| !worker.has_exited && worker.status.phase() != LoopPhase::Elsewhere) {
+            self.processes.note_in_step(now);
+        }
+        if self.processes.deadline.take_if(|deadline| *deadline <= now).is_some() {
+            self.kill();
+            self.workers
+                .iter()
+                .filter(|worker| !worker.has_exited && worker.pid != self.pid)
+                .for_each(AttachedWorker::kill);
         }
     }
 
@@ -166,11 +202,12 @@ impl Child {
     /// Whether it has obeyed a notice, or was killed for the first time. A worker that is killed again may have run out of memory.
     pub fn may_be_preempted(&self, anonymous_workers: &[AttachedWorker]) -> bool {
         let workers = if self.has_attached() { &self.workers } else { anonymous_workers };
-        if self.exit.is_some_and(|exit| exit.success()) && workers.iter().any(AttachedWorker::has_left_on_notice) {
+        let exit = self.processes.exit();
+        if exit.is_some_and(|exit| exit.success()) && workers.iter().any(AttachedWorker::has_left_on_notice) {
             return true;
         }
         let is_kill = |number: i32| [Signal::KILL, Signal::TERM].iter().any(|signal| signal.as_raw() == number);
-        let signal = self.exit.and_then(|exit| exit.signal().or_else(|| exit.code()?.checked_sub(128)));
+        let signal = exit.and_then(|exit| exit.signal().or_else(|| exit.code()?.checked_sub(128)));
         self.restarts == 0 && signal.is_some_and(is_kill)
     }
 
@@ -194,14 +231,12 @@ impl Child {
 
     /// `None` while the child, or a worker that it has started, is running.
     pub fn verdict(&self, has_notice: bool) -> Option<Verdict> {
-        let exit = self.exit?;
+        let exit = self.processes.exit()?;
         if self.workers.iter().any(|worker| !worker.has_exited && worker.pid != self.pid) {
             return None;
         }
-        let has_died_of =
-            |signal: Signal| [exit.signal(), exit.code().map(|code| code - 128)].contains(&Some(signal.as_raw()));
-        let has_died_of_notice = has_notice && has_died_of(Signal::TERM);
-        let may_lack_memory = has_died_of(Signal::KILL) && oom_kills() > self.earlier_oom_kills;
+        let has_died_of_notice = has_notice && has_died_of(exit, Signal::TERM);
+        let may_lack_memory = has_died_of(exit, Signal::KILL) && oom_kills() > self.earlier_oom_kills;
         let hint = if may_lack_memory { ", probably because the machine or its cgroup ran out of memory" } else { "" };
         let failed = Verdict::Failed(format!("failed with {exit}{hint}"));
         if self.workers.is_empty() {
@@ -266,15 +301,14 @@ impl Child {
     }
 
     pub fn signal(&self, signal: Signal) {
-        let child = self.pid.filter(|_| self.exit.is_none());
         let wrapped = self.workers.iter().filter(|worker| !worker.has_exited && worker.pid != self.pid);
-        for pid in child.into_iter().chain(wrapped.filter_map(|worker| worker.pid)) {
+        for pid in self.processes.running().chain(wrapped.filter_map(|worker| worker.pid)) {
             rustix::process::kill_process(pid, signal).ok();
         }
     }
 
     fn kill(&self) {
-        self.pid.filter(|_| self.exit.is_none()).into_iter().for_each(kill_with_descendants);
+        self.processes.running().for_each(kill_with_descendants);
     }
 }
 

@@ -1,26 +1,67 @@
 //! What a worker's environment says about its place, and the reminder for a program that has not joined.
 
+use std::io;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::fd::OwnedFd;
 use std::time::Duration;
+
+use instep_worker::group::{GROUP_VARIABLE, Place};
+use rustix::net::{AddressFamily, SocketFlags, SocketType};
 
 /// A program may take minutes to load its model, so it is only reminded. The first reminder comes after this long.
 const FIRST_REMINDER: Duration = Duration::from_secs(10);
 /// Each later one comes after this many times as long.
 const BACKOFF: u32 = 6;
+const GLOO_INTERFACE: &str = "GLOO_SOCKET_IFNAME";
 
 /// The variables that torchrun sets, for a process group of this worker alone.
 ///
 /// Libraries that see `LOCAL_RANK` make a process group from the others, and take their device from it. A fixed group of
 /// several workers would not survive a resize. Values that a scheduler has set for the host are replaced for that reason.
-pub fn of_worker(slot: u32, workers: u32) -> [(&'static str, String); 6] {
+/// `local_rank` counts the processes of all the host's workers, and `local_size` is their number.
+pub fn of_worker(local_rank: u32, local_size: u32) -> [(&'static str, String); 6] {
     [
-        ("LOCAL_RANK", slot.to_string()),
-        ("LOCAL_WORLD_SIZE", workers.to_string()),
+        ("LOCAL_RANK", local_rank.to_string()),
+        ("LOCAL_WORLD_SIZE", local_size.to_string()),
         ("RANK", "0".into()),
         ("WORLD_SIZE", "1".into()),
         ("MASTER_ADDR", "127.0.0.1".into()),
         // The kernel chooses a free port.
         ("MASTER_PORT", "0".into()),
     ]
+}
+
+/// Where the processes of one launch of a group find each other. No later launch can be reached through it.
+pub struct Rendezvous {
+    socket: String,
+    port: u16,
+    /// Bound, and not listening: no connection is given its port, and process 0 may still listen there.
+    _reservation: OwnedFd,
+}
+
+impl Rendezvous {
+    pub fn new() -> io::Result<Self> {
+        let reservation =
+            rustix::net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+        rustix::net::sockopt::set_socket_reuseaddr(&reservation, true)?;
+        rustix::net::bind(&reservation, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0))?;
+        let port = SocketAddrV4::try_from(rustix::net::getsockname(&reservation)?)?.port();
+        Ok(Self { socket: format!("@instep-group-{:016x}", crate::random()), port, _reservation: reservation })
+    }
+
+    /// What replaces the variables of [`of_worker`] in one of a group's processes.
+    pub fn variables(&self, process: u32, processes: u32) -> Vec<(&'static str, String)> {
+        let place = Place { process: process as usize, processes: processes as usize, socket: self.socket.clone() };
+        let mut variables = vec![
+            ("RANK", process.to_string()),
+            ("WORLD_SIZE", processes.to_string()),
+            ("MASTER_PORT", self.port.to_string()),
+            (GROUP_VARIABLE, place.to_string()),
+        ];
+        // Gloo would take the interface of the machine's name, which may be cut off or change.
+        variables.extend(std::env::var_os(GLOO_INTERFACE).is_none().then(|| (GLOO_INTERFACE, "lo".into())));
+        variables
+    }
 }
 
 /// A program that never joins trains a separate copy in each worker, and looks healthy until it exits.

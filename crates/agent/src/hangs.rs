@@ -19,7 +19,8 @@ use crate::process_tree::SignsOfWork;
 struct Watched {
     activity: u64,
     watch: HangWatch,
-    signs: SignsOfWork,
+    /// Of each of its processes.
+    signs: Vec<SignsOfWork>,
 }
 
 #[derive(Default)]
@@ -41,13 +42,17 @@ impl Hangs {
         }
         self.last_look = Some(now);
         self.workers.retain(|serial, _| locals.contains_key(serial));
-        for (&serial, Local { status, pid, .. }) in locals {
+        for (&serial, local @ Local { status, pid, .. }) in locals {
             let (watched, activity) = (self.workers.entry(serial).or_default(), status.activity());
             if activity != watched.activity || status.phase() == LoopPhase::Elsewhere {
                 *watched = Watched { activity, ..Watched::default() };
                 continue;
             }
-            let is_blocked = || pid.is_some_and(|pid| watched.signs.is_blocked(pid));
+            watched.signs.resize_with(local.pids().count(), SignsOfWork::default);
+            let is_blocked = || {
+                let each = local.pids().zip(&mut watched.signs).map(|(pid, signs)| signs.is_blocked(pid));
+                each.reduce(|all, one| all & one).unwrap_or(false)
+            };
             if let Some(idle) = watched.watch.look(host, serial, status.timeout(), is_blocked) {
                 let why = if host.time_since_notice().is_some() {
                     tidings.send(Tiding::KilledAfterNotice(serial)).ok();
@@ -59,7 +64,7 @@ impl Hangs {
                 tracing::warn!(
                     "killing the worker with pid {number}: it has stayed in one step for {seconds} s, and {why}"
                 );
-                pid.iter().copied().for_each(kill_with_descendants);
+                local.pids().for_each(kill_with_descendants);
             }
         }
     }

@@ -12,6 +12,7 @@ use futures_util::future::OptionFuture;
 use instep_protocol::Serial;
 use instep_protocol::departure::KeepReason;
 use instep_protocol::host::Exit;
+use instep_worker::group::GROUP_VARIABLE;
 use instep_worker::status::StatusPage;
 use instep_worker::{AGENT_VARIABLE, LAUNCH_VARIABLE};
 use rustix::process::{Pid, Signal};
@@ -22,9 +23,12 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until, timeout};
 
-use crate::child::{AttachedWorker, Child, HANG_CHECK, HostEnding, LastStep, Verdict, judge_by_anonymous_worker};
-use crate::environment::{self, JoinReminder};
+use crate::child::{
+    AttachedWorker, Child, HANG_CHECK, HostEnding, LastStep, Verdict, judge_by_anonymous_worker, kill_with_descendants,
+};
+use crate::environment::{self, JoinReminder, Rendezvous};
 use crate::event_sender::{Event, EventSender};
+use crate::processes::Processes;
 use crate::signals::{NoticeSignals, ignore_warnings};
 use crate::{Error, Options, Source, failed_to, limits};
 
@@ -90,13 +94,21 @@ struct PendingRestart {
     restarts: u32,
 }
 
+struct ProcessExit {
+    launch: u32,
+    process: u32,
+    status: std::io::Result<ExitStatus>,
+}
+
 struct Children<'a> {
     options: &'a Options,
+    /// Of each worker.
+    processes: u32,
     socket: &'a str,
     event_sender: &'a EventSender,
     /// By launch.
     children: BTreeMap<u32, Child>,
-    exits: JoinSet<(u32, std::io::Result<ExitStatus>)>,
+    exits: JoinSet<ProcessExit>,
     launches: u32,
     pending: Vec<PendingRestart>,
     /// The slots from which a worker has ever attached.
@@ -124,6 +136,7 @@ impl<'a> Children<'a> {
     fn new(options: &'a Options, socket: &'a str, event_sender: &'a EventSender) -> Self {
         Self {
             options,
+            processes: if let Source::Launch { processes, .. } = options.source { processes } else { 1 },
             socket,
             event_sender,
             children: BTreeMap::new(),
@@ -149,14 +162,38 @@ impl<'a> Children<'a> {
         if slot == 0 {
             self.event_sender.post(Event::FirstSlot(launch));
         }
+        let rendezvous = (self.processes > 1).then(Rendezvous::new).transpose().map_err(failed_to("reserve a port"))?;
+        let mut processes = Processes::default();
+        for number in 0..self.processes {
+            let mut process = self.command(command, launch, slot * self.processes + number);
+            process.envs(rendezvous.iter().flat_map(|rendezvous| rendezvous.variables(number, self.processes)));
+            let started = process.spawn().inspect_err(|_| processes.running().for_each(kill_with_descendants));
+            let mut child = started.map_err(failed_to(format!("start {}", command[0].display())))?;
+            let pid = child.id().and_then(|pid| Pid::from_raw(pid as i32));
+            processes.add(number, pid);
+            pid.into_iter().for_each(limits::prefer_as_oom_victim);
+            self.exits.spawn(async move {
+                let status = child.wait().await;
+                if status.as_ref().is_ok_and(|exit| exit.signal() == Some(Signal::TERM.as_raw())) {
+                    tokio::time::sleep(NOTICE_SPREAD).await;
+                }
+                ProcessExit { launch, process: number, status }
+            });
+        }
+        self.children.insert(launch, Child::new(processes, rendezvous, slot, restarts));
+        Ok(())
+    }
+
+    fn command(&self, command: &[OsString], launch: u32, local_rank: u32) -> Command {
+        let local_size = self.options.workers * self.processes;
         let mut process = Command::new(&command[0]);
         process.args(&command[1..]).env(AGENT_VARIABLE, self.socket).env(LAUNCH_VARIABLE, launch.to_string());
-        process.envs(environment::of_worker(slot, self.options.workers));
+        process.env_remove(GROUP_VARIABLE).envs(environment::of_worker(local_rank, local_size));
         if let Source::Launch { adopt_settings: Some(step), .. } = &self.options.source {
             // python/instep/torch/_state/adoption.py reads it.
             process.env("INSTEP_ADOPT_SETTINGS", step.to_string());
         }
-        if let Some(threads) = limits::threads_per_worker(self.options.workers) {
+        if let Some(threads) = limits::threads_per_worker(local_size) {
             process.env(limits::THREADS_VARIABLE, threads.to_string());
         }
         let prepare = || {
@@ -165,18 +202,21 @@ impl<'a> Children<'a> {
         };
         // SAFETY: between fork and exec this only makes system calls, and allocates nothing.
         unsafe { process.pre_exec(prepare) };
-        let mut child = process.spawn().map_err(failed_to(format!("start {}", command[0].display())))?;
-        let pid = child.id().and_then(|pid| Pid::from_raw(pid as i32));
-        self.children.insert(launch, Child::new(pid, slot, restarts));
-        pid.into_iter().for_each(limits::prefer_as_oom_victim);
-        self.exits.spawn(async move {
-            let exit = child.wait().await;
-            if exit.as_ref().is_ok_and(|exit| exit.signal() == Some(Signal::TERM.as_raw())) {
-                tokio::time::sleep(NOTICE_SPREAD).await;
-            }
-            (launch, exit)
-        });
+        process
+    }
+
+    fn handle_exit(&mut self, ProcessExit { launch, process, status }: ProcessExit) -> Result<(), Error> {
+        let status = status.map_err(failed_to("wait for a worker"))?;
+        if let Some(child) = self.children.get_mut(&launch) {
+            child.handle_exit(process, status, self.is_leaving);
+        }
         Ok(())
+    }
+
+    /// When a restart is due, or the rest of a group that has failed is to be killed.
+    fn next_deadline(&self) -> Option<Instant> {
+        let kills = self.children.values().filter_map(|child| child.processes.deadline);
+        self.pending.iter().map(|restart| restart.due).chain(kills).min()
     }
 
     fn launch_due(&mut self) {
@@ -274,7 +314,7 @@ impl<'a> Children<'a> {
             self.children.iter().filter_map(|(launch, child)| Some((*launch, child.verdict(self.is_leaving)?)));
         for (launch, verdict) in verdicts.collect::<Vec<_>>() {
             let Some(child) = self.children.remove(&launch) else { continue };
-            let worker = format!("worker {} (pid {})", child.slot, Pid::as_raw(child.pid));
+            let worker = child.name();
             let may_have_joined = child.has_attached() || !self.anonymous_workers.is_empty();
             let may_be_preempted = child.may_be_preempted(&self.anonymous_workers);
             let verdict = match verdict {
@@ -329,8 +369,9 @@ impl<'a> Children<'a> {
     async fn interrupt(&mut self) {
         for (patience, signal) in [(1, Signal::INT), (5, Signal::KILL)] {
             let all_exited = async {
-                while let Some(Ok((launch, _))) = self.exits.join_next().await {
-                    self.children.remove(&launch);
+                while let Some(Ok(exit)) = self.exits.join_next().await {
+                    self.handle_exit(exit).ok();
+                    self.children.retain(|_, child| child.processes.exit().is_none());
                 }
             };
             timeout(Duration::from_secs(patience), all_exited).await.ok();
@@ -370,7 +411,7 @@ pub async fn supervise(
     let mut hang_checks = interval(HANG_CHECK);
     hang_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     loop {
-        let next_restart = children.pending.iter().map(|restart| restart.due).min();
+        let deadline = children.next_deadline();
         tokio::select! {
             // What was said of a worker must be known before its exit is handled.
             biased;
@@ -429,12 +470,7 @@ pub async fn supervise(
             },
             name = notice_signals.recv() => children.handle_notice(name),
             Some(notice) = &mut providers_notice => children.handle_notice(&notice),
-            Some(Ok((launch, status))) = children.exits.join_next() => {
-                let status = status.map_err(failed_to("wait for a worker"))?;
-                if let Some(child) = children.children.get_mut(&launch) {
-                    child.exit = Some(status);
-                }
-            }
+            Some(Ok(exit)) = children.exits.join_next() => children.handle_exit(exit)?,
             _ = hang_checks.tick() => {
                 if ever_attached == 0 && !children.children.is_empty() {
                     join_reminder.wait(HANG_CHECK);
@@ -449,7 +485,7 @@ pub async fn supervise(
                     children.children.values_mut().for_each(Child::kill_if_late_to_join);
                 }
             }
-            () = sleep_until(next_restart.unwrap_or_else(Instant::now)), if next_restart.is_some() => {}
+            () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {}
             _ = interrupt.recv() => {
                 children.interrupt().await;
                 event_sender.post(Event::Interrupted);
@@ -459,6 +495,7 @@ pub async fn supervise(
             }
             () = &mut orphaned => return Ok(children.outcome),
         }
+        children.children.values_mut().for_each(Child::kill_rest_of_group);
         children.settle();
         children.launch_due();
         if *stage == JobStage::WithoutState {

@@ -27,6 +27,7 @@ mod message;
 mod notices;
 mod priority;
 mod process_tree;
+mod processes;
 mod restarts;
 mod result_buffers;
 mod saver;
@@ -86,6 +87,8 @@ pub enum Source {
     /// The agent starts them, and restarts those that fail.
     Launch {
         command: Vec<OsString>,
+        /// Of each worker.
+        processes: u32,
         policy: RestartPolicy,
         /// The step after which the job takes its optimizers' settings from this program.
         adopt_settings: Option<u64>,

@@ -38,13 +38,40 @@ pub struct Local {
     sent: u64,
     /// How much of its queue has been read, and for which attempt.
     read: (AttemptId, u64),
-    beat: (u64, Instant),
+    /// One for each of its processes.
+    pulses: Vec<Pulse>,
     /// When it last submitted a tensor or was told something.
     pub last_active: Instant,
 }
 
+/// The signs of life of one process.
+struct Pulse {
+    pid: Option<Pid>,
+    beat: u64,
+    /// When it last beat, or the kernel was last asked.
+    since: Instant,
+    /// It has been awake since the worker last counted as that.
+    has_shown_life: bool,
+}
+
+impl Pulse {
+    fn look(&mut self, beat: u64, now: Instant) {
+        if beat != self.beat || now.duration_since(self.since) > OVERDUE {
+            self.has_shown_life |= beat != self.beat || self.pid.is_some_and(is_runnable);
+            (self.beat, self.since) = (beat, now);
+        }
+    }
+}
+
 impl Local {
-    pub fn new(socket: OwnedFd, arena: Arc<Arena>, status: Arc<StatusPage>, pid: Option<Pid>) -> Self {
+    /// `own_pid` is the worker's pid as it sees it. If that is another than ours, the pids of its followers mean nothing here.
+    pub fn new(socket: OwnedFd, arena: Arc<Arena>, status: Arc<StatusPage>, pid: Option<Pid>, own_pid: u32) -> Self {
+        let sees_our_pids = pid.is_some_and(|pid| pid.as_raw_pid() as u32 == own_pid);
+        let followers = arena.followers().iter().map(|follower| {
+            i32::try_from(follower.pid.load(Ordering::Acquire)).ok().filter(|_| sees_our_pids).and_then(Pid::from_raw)
+        });
+        let pulse = |pid| Pulse { pid, beat: 0, since: Instant::now(), has_shown_life: false };
+        let pulses = std::iter::once(pid).chain(followers).map(pulse).collect();
         let (pins, read) = Default::default();
         Self {
             socket,
@@ -57,7 +84,7 @@ impl Local {
             pins,
             sent: 0,
             read,
-            beat: (0, Instant::now()),
+            pulses,
             last_active: Instant::now(),
         }
     }
@@ -130,14 +157,19 @@ impl Local {
         }
     }
 
+    /// Whether every one of its processes has been awake since this last held. One that runs must not hide one that is paused.
     pub fn is_awake(&mut self, now: Instant) -> bool {
-        let beat = self.arena.header().beat.load(Ordering::Relaxed);
-        let overdue = now.duration_since(self.beat.1) > OVERDUE;
-        if beat == self.beat.0 && !overdue {
-            return false;
-        }
-        let beaten = std::mem::replace(&mut self.beat, (beat, now)).0 != beat;
-        beaten || self.pid.is_some_and(is_runnable)
+        let header = self.arena.header();
+        let beats = std::iter::once(&header.beat).chain(header.followers.iter().map(|follower| &follower.beat));
+        self.pulses.iter_mut().zip(beats).for_each(|(pulse, beat)| pulse.look(beat.load(Ordering::Relaxed), now));
+        let is_awake = self.pulses.iter().all(|pulse| pulse.has_shown_life);
+        self.pulses.iter_mut().for_each(|pulse| pulse.has_shown_life &= !is_awake);
+        is_awake
+    }
+
+    /// Those of its processes whose ids are known.
+    pub fn pids(&self) -> impl Iterator<Item = Pid> {
+        self.pulses.iter().filter_map(|pulse| pulse.pid)
     }
 
     pub fn kill(&self, why: &str) {

@@ -116,7 +116,7 @@ async fn serve(
     event_sender.post(Event::Attached(
         worker.serial,
         introduction.clone(),
-        Local::new(socket, arena.clone(), status, pid),
+        Local::new(socket, arena.clone(), status, pid, introduction.pid),
     ));
     let listen = async {
         while let Ok((message, _)) = reader.recv().await {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use instep_agent::{Notices, Options, Outcome, RestartPolicy, Source};
 use instep_net::{Security, SecurityArgs};
+use instep_worker::group::MOST_PROCESSES;
 
 use crate::address::host_and_port;
 use crate::coordinate::{self, JobArgs, Purpose};
@@ -19,6 +20,10 @@ pub struct Args {
     /// How many workers to start.
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..=1024))]
     workers: u32,
+    /// How many processes each worker has, such as one for each GPU of a sharded model. They may use torch.distributed
+    /// among themselves, and the job sees them as one worker.
+    #[arg(long, value_name = "K", default_value_t = 1, conflicts_with = "attach", value_parser = clap::value_parser!(u32).range(1..=MOST_PROCESSES as i64))]
+    processes: u32,
     /// Holds this host's share of what is saved. Run again on it to resume. Without one, nothing outlives the run.
     #[arg(long, value_parser = crate::address::local_path())]
     dir: Option<PathBuf>,
@@ -124,7 +129,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         Some(socket) => Source::Attach { socket, ephemeral: args.ephemeral },
         None => {
             let policy = RestartPolicy { max_restarts: args.restarts, reset_after: args.restarts_reset_after };
-            Source::Launch { command: args.command, policy, adopt_settings: args.adopt_settings }
+            Source::Launch {
+                command: args.command,
+                processes: args.processes,
+                policy,
+                adopt_settings: args.adopt_settings,
+            }
         }
     };
     let (workers, name, zone) = (args.workers, args.name, args.zone);

@@ -7,6 +7,7 @@ mod error;
 mod evaluation;
 mod flatten;
 mod floats;
+mod group;
 mod guarded;
 mod hooks;
 mod job;
@@ -75,6 +76,9 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(tensors::fill_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(hooks::checksum_of_gradient, module)?)?;
     module.add_function(wrap_pyfunction!(watch::version_of_dicts, module)?)?;
+    module.add_function(wrap_pyfunction!(group::group, module)?)?;
+    module.add_function(wrap_pyfunction!(group::place_in_group, module)?)?;
+    module.add_class::<group::Group>()?;
     module.add_class::<hooks::Hooks>()?;
     module.add_class::<watch::Watch>()?;
     module.add_class::<job::Job>()?;

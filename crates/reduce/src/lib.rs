@@ -5,6 +5,7 @@
 //! inputs and on which members share a host, and never on timing, the CPU, or how rounds, shards and chunks were cut.
 #![forbid(unsafe_code)]
 
+mod combination;
 mod exchange;
 mod kernel;
 mod lanes;
@@ -12,6 +13,7 @@ mod layout;
 mod links;
 mod sum;
 
+pub use combination::Combination;
 pub use exchange::{Action, BadChunk, ChunkHead, ChunkKind, Done, Exchange, Place, Task, Team, Tuning};
 pub use instep_protocol::host::Contributor;
 pub use instep_protocol::piece::SHARD_BYTES;

@@ -76,6 +76,15 @@ pub fn outlive_notices(worker: i32) {
     }
 }
 
+pub(crate) fn is_given() -> bool {
+    GIVEN.load(Relaxed)
+}
+
+/// Acts as if this process had been signalled.
+pub(crate) fn give() {
+    GIVEN.store(true, Relaxed);
+}
+
 impl Notice {
     pub fn listen() -> Self {
         let own = std::process::id() as i32;
@@ -84,7 +93,7 @@ impl Notice {
     }
 
     pub fn is_given(&self) -> bool {
-        GIVEN.load(Relaxed)
+        is_given()
     }
 }
 

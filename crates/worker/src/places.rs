@@ -24,18 +24,28 @@ pub(crate) struct Places {
 }
 
 impl Places {
-    pub fn begin_step(&mut self) {
-        self.next = ARENA_TENSORS.start;
+    /// For one step, which leaves these ranges alone.
+    pub fn around(mut leased: Vec<Range<u64>>) -> Self {
+        leased.sort_unstable_by_key(|range| range.start);
+        Self { next: ARENA_TENSORS.start, leases: Vec::new(), obstacles: leased.into() }
+    }
+
+    /// The ranges whose leases are still alive.
+    pub fn leased(&mut self) -> Vec<Range<u64>> {
         self.leases.retain(|(_, lease)| lease.strong_count() > 0);
-        self.leases.sort_unstable_by_key(|(range, _)| range.start);
-        self.obstacles = self.leases.iter().map(|(range, _)| range.clone()).collect();
+        self.leases.iter().map(|(range, _)| range.clone()).collect()
+    }
+
+    pub fn begin_step(&mut self) {
+        let fresh = Self::around(self.leased());
+        (self.next, self.obstacles) = (fresh.next, fresh.obstacles);
     }
 
     /// `None` if the arena has no room.
     pub fn take(&mut self, bytes: u64) -> Option<Range<u64>> {
         let (mut start, mut passed) = (self.next, 0);
         while let Some(obstacle) = self.obstacles.get(passed).filter(|it| it.start < start.saturating_add(bytes)) {
-            start = obstacle.end.next_multiple_of(TENSOR_ALIGN);
+            start = start.max(obstacle.end.next_multiple_of(TENSOR_ALIGN));
             passed += 1;
         }
         let end = start.checked_add(bytes).filter(|end| *end <= ARENA_TENSORS.end)?;

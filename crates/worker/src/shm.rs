@@ -121,6 +121,12 @@ impl Mapping {
         Some(unsafe { std::slice::from_raw_parts(self.base.as_ptr().add(offset as usize), len as usize) })
     }
 
+    /// Where these bytes lie in the mapping, if they do.
+    pub(crate) fn range_of(&self, bytes: &[u8]) -> Option<Range<u64>> {
+        let start = bytes.as_ptr().addr().checked_sub(self.base.addr().get())? as u64;
+        Some(start..start + bytes.len() as u64).filter(|range| range.end <= self.len)
+    }
+
     /// As `get`, but these addresses stay valid for good, so that an array which outlives its job shows zeros instead
     /// of crashing.
     pub(crate) fn lend(&self, offset: u64, len: u64) -> Option<&'static [u8]> {
@@ -242,7 +248,21 @@ pub struct Header {
     weight: AtomicU64,
     /// The hash of the attempt for which the queue was last emptied.
     written_for: AtomicU64,
+    /// How many further processes the worker has.
+    follower_count: AtomicU64,
+    pub followers: [Follower; crate::group::MOST_PROCESSES - 1],
 }
+
+/// A process of a group, other than its head.
+#[repr(C)]
+pub struct Follower {
+    /// As the head sees it.
+    pub pid: AtomicU64,
+    /// Counts up while the process is awake.
+    pub beat: AtomicU64,
+}
+
+const _: () = assert!(size_of::<Header>() as u64 <= QUEUE.start);
 
 #[derive(Debug)]
 pub struct Arena {
@@ -283,6 +303,19 @@ impl Arena {
         unsafe { self.memory.base.cast().as_ref() }
     }
 
+    /// The head of a group calls this before it introduces itself.
+    pub(crate) fn set_followers(&self, pids: impl ExactSizeIterator<Item = u32>) {
+        self.header().follower_count.store(pids.len() as u64, Ordering::Release);
+        for (follower, pid) in self.header().followers.iter().zip(pids) {
+            follower.pid.store(pid.into(), Ordering::Release);
+        }
+    }
+
+    pub fn followers(&self) -> &[Follower] {
+        let Header { followers, follower_count, .. } = self.header();
+        &followers[..followers.len().min(follower_count.load(Ordering::Acquire) as usize)]
+    }
+
     /// Empties the queue for a new attempt. The agent must have stopped reading for the old one.
     pub fn begin(&self, attempt: u64) {
         self.header().written_for.store(attempt, Ordering::Release);
@@ -308,7 +341,7 @@ impl Arena {
     /// Publishes a submission whose tensor is already at `place`. `queued` is the queue's length so far.
     ///
     /// # Safety
-    /// Only one thread may push.
+    /// Only one thread of one process may push at a time.
     pub(crate) unsafe fn push(&self, queued: &mut u64, place: u64, signature: &[u8]) -> Option<()> {
         let len = 12 + signature.len() as u64;
         let at = Some(QUEUE.start + *queued).filter(|at| at + len <= QUEUE.end)?;

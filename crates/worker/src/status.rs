@@ -5,7 +5,7 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ const REPLAYING: u64 = 3;
 /// The page of this process's latest `join`, and the process that made that call. A forked child leaves it alone.
 static LATEST: Mutex<Option<Arc<StatusPage>>> = Mutex::new(None);
 static OWNER: AtomicU32 = AtomicU32::new(0);
+static IS_FOLLOWER: AtomicBool = AtomicBool::new(false);
 
 /// Where a worker is in its loop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,13 +66,24 @@ impl StatusPage {
 
     /// Maps the page in a worker, and keeps it until the process ends or joins again.
     pub(crate) fn open(file: OwnedFd) -> io::Result<Arc<Self>> {
+        let page = Self::map(file)?;
+        #[cfg(target_env = "gnu")]
+        record_exit_code();
+        Ok(page)
+    }
+
+    /// A group has one page. Any process may note a mistake in it, but its phase and its exit code are the head's.
+    pub(crate) fn open_in_follower(file: OwnedFd) -> io::Result<()> {
+        IS_FOLLOWER.store(true, SeqCst);
+        Self::map(file).map(drop)
+    }
+
+    fn map(file: OwnedFd) -> io::Result<Arc<Self>> {
         let mapping = Mapping::open(file, true)?;
         mapping.get(0, PAGE_BYTES).ok_or(io::ErrorKind::InvalidData)?;
         let page = Arc::new(Self(mapping));
         *LATEST.lock().unwrap_or_else(PoisonError::into_inner) = Some(page.clone());
         OWNER.store(std::process::id(), SeqCst);
-        #[cfg(target_env = "gnu")]
-        record_exit_code();
         Ok(page)
     }
 
@@ -222,7 +234,9 @@ pub fn note_wrong_apply() {
 
 /// To be called when the program breaks out of its loop, so that long work after that is not taken for a hang.
 pub fn note_loop_left() {
-    with_latest(|page| page.set_phase(LoopPhase::Elsewhere));
+    if !IS_FOLLOWER.load(SeqCst) {
+        with_latest(|page| page.set_phase(LoopPhase::Elsewhere));
+    }
 }
 
 fn with_latest(write: impl FnOnce(&StatusPage)) {

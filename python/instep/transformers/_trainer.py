@@ -15,6 +15,7 @@ from transformers.trainer_utils import EvalLoopOutput
 from transformers.utils.versions import require_version
 
 from .._errors import whole_number
+from .._process.group import refuse_in_group
 from .._trainers.hooks import replaced
 from .._trainers.loader import unsupported
 from .._trainers.run import EXCUSE_SECONDS, is_first_on_host
@@ -45,6 +46,7 @@ class Trainer(transformers.Trainer):
     def __init__(
         self, *args: Any, global_batch: int | None = None, local: Sequence[object] = (), **kwargs: Any
     ) -> None:
+        refuse_in_group("instep.transformers.Trainer")
         self.local = local
         self.global_batch = None if global_batch is None else whole_number("global_batch", global_batch, 1)
         self.job: Job | None = None

@@ -2,12 +2,14 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
+
 use crate::cursor::Samples;
 use crate::mismatch::Mismatch;
 use crate::{Rank, Step};
 
 /// Why an attempt has no receipt.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Refusal {
     /// The job has aborted it, as after a change of membership, a fault, or another member's `abort`.
     ByJob,

@@ -4,12 +4,14 @@ use std::ops::Range;
 use std::task::Poll;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::{Process, Worker};
 use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest, JobPosition, Share, Sums};
 use crate::local::ToAgent;
 
 /// What the user's call does next.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum EvaluationTask {
     /// Compute these items, and call [`Worker::finish_share`].
     Compute(Range<u64>),

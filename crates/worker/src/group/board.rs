@@ -1,0 +1,111 @@
+//! The memory that a group's processes share among themselves: a few flags, the log of a step's table, and spare room.
+
+use std::io;
+use std::ops::Range;
+use std::os::fd::{BorrowedFd, OwnedFd};
+use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::time::{ClockId, clock_gettime};
+
+use super::MOST_PROCESSES;
+use crate::shm::Mapping;
+
+const LOG: Range<u64> = 4096..1 << 30;
+/// For a state that the head gives the others from its own memory.
+pub const SPARE: Range<u64> = LOG.end..1 << 40;
+
+#[repr(C)]
+pub struct Flags {
+    /// The head is at a meeting, so it watches the time for those who wait.
+    pub is_head_present: AtomicBool,
+    /// Some process has had a notice.
+    pub has_notice: AtomicBool,
+    log_bytes: AtomicU64,
+    /// When each process's excuse ends, in nanoseconds of the monotonic clock.
+    excuses: [AtomicU64; MOST_PROCESSES],
+}
+
+pub struct Board(Mapping);
+
+impl Board {
+    pub fn create() -> io::Result<Self> {
+        Mapping::create("instep-group", SPARE.end).map(Self)
+    }
+
+    pub fn open(file: OwnedFd) -> io::Result<Self> {
+        let mapping = Mapping::open(file, true)?;
+        mapping.get(0, SPARE.end).ok_or(io::ErrorKind::InvalidData)?;
+        Ok(Self(mapping))
+    }
+
+    pub fn file(&self) -> BorrowedFd<'_> {
+        self.0.file()
+    }
+
+    pub fn memory(&self) -> &Mapping {
+        &self.0
+    }
+
+    pub fn flags(&self) -> &Flags {
+        // SAFETY: the mapping is page-aligned and longer than the flags, which begin as zeros and are only written as atomics.
+        unsafe { self.0.base().cast().as_ref() }
+    }
+
+    pub fn set_excuse(&self, process: usize, time: Duration) {
+        let end = u64::try_from(now().saturating_add(time).as_nanos()).unwrap_or(u64::MAX);
+        self.flags().excuses[process].store(end, SeqCst);
+    }
+
+    /// When the last excuse of any process ends.
+    pub fn end_of_excuses(&self) -> Duration {
+        Duration::from_nanos(self.flags().excuses.iter().map(|end| end.load(SeqCst)).max().unwrap_or(0))
+    }
+
+    /// How long some process is still excused.
+    pub fn excuse(&self) -> Duration {
+        self.end_of_excuses().saturating_sub(now())
+    }
+
+    /// Only the head may call this, while the others wait at a meeting.
+    pub fn clear_log(&self) {
+        self.flags().log_bytes.store(0, Release);
+    }
+
+    /// Waits until no other process has the log. The kernel frees the lock of one that dies.
+    pub fn lock_log(&self) -> io::Result<Log<'_>> {
+        rustix::io::retry_on_intr(|| fcntl_lock(self.file(), FlockOperation::LockExclusive))?;
+        Ok(Log(self))
+    }
+}
+
+fn now() -> Duration {
+    clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
+}
+
+/// The right to read and extend the log. A process must take it on one thread at a time.
+pub struct Log<'a>(&'a Board);
+
+impl Log<'_> {
+    pub fn bytes(&self) -> &[u8] {
+        self.0.0.get(LOG.start, self.0.flags().log_bytes.load(Acquire)).unwrap_or_default()
+    }
+
+    /// `None` if it is full.
+    pub fn append(&mut self, bytes: &[u8]) -> Option<()> {
+        let (start, len) = (LOG.start + self.bytes().len() as u64, bytes.len() as u64);
+        // SAFETY: the mapping is writable, and the lock keeps everybody else from the bytes beyond the log's end.
+        (start + len <= LOG.end).then(|| unsafe { self.0.0.get_mut(start, len) })?.copy_from_slice(bytes);
+        self.0.flags().log_bytes.fetch_add(len, Release);
+        Some(())
+    }
+}
+
+impl Drop for Log<'_> {
+    fn drop(&mut self) {
+        // It fails only for a bad descriptor.
+        fcntl_lock(self.0.file(), FlockOperation::Unlock).ok();
+    }
+}

@@ -1,0 +1,71 @@
+//! The thread that each process of a group has while it is in a job. It works while the loop is stuck in a collective.
+//!
+//! A follower's beats, and passes its notice on. The head's takes that notice, tells the agent of excuses, and takes the
+//! worker out of the job as soon as a follower has hung up.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+
+use instep_protocol::local::ToAgent;
+use rustix::event::PollFlags;
+
+use super::{Group, sockets};
+use crate::link::{BEAT, Voice};
+use crate::shm::Arena;
+use crate::status::StatusPage;
+use crate::{Error, notice};
+
+/// The thread ends soon after this is dropped.
+pub struct Pulse(Arc<AtomicBool>);
+
+impl Pulse {
+    pub fn of_follower(group: &'static Group, arena: Arc<Arena>) -> Result<Self, Error> {
+        Self::start(move || {
+            arena.header().followers[group.process() - 1].beat.fetch_add(1, Relaxed);
+            share_notice(group);
+            std::thread::sleep(BEAT);
+            true
+        })
+    }
+
+    pub fn of_head(group: &'static Group, voice: Arc<Voice>, status: Arc<StatusPage>) -> Result<Self, Error> {
+        let mut end_of_excuses = group.board.end_of_excuses();
+        Self::start(move || {
+            if let Some(&peer) = sockets::with_event(&group.peers, PollFlags::RDHUP, BEAT).first() {
+                group.lose(peer);
+                voice.close();
+                return false;
+            }
+            share_notice(group);
+            if std::mem::replace(&mut end_of_excuses, group.board.end_of_excuses()) != end_of_excuses {
+                status.note_activity();
+                // The head's next call reports a lost agent.
+                voice.say(&ToAgent::Excuse(group.board.excuse())).ok();
+            }
+            true
+        })
+    }
+
+    /// `turn` says whether to go on.
+    fn start(mut turn: impl FnMut() -> bool + Send + 'static) -> Result<Self, Error> {
+        let is_dropped = Arc::new(AtomicBool::new(false));
+        let pulse = Self(is_dropped.clone());
+        let thread = std::thread::Builder::new().name("instep-pulse".into());
+        let started = thread.spawn(move || while !is_dropped.load(SeqCst) && turn() {});
+        started.map(|_| pulse).map_err(|error| Error::System(format!("can't start a thread: {error}")))
+    }
+}
+
+impl Drop for Pulse {
+    fn drop(&mut self) {
+        self.0.store(true, SeqCst);
+    }
+}
+
+/// A notice to one process is a notice to all.
+pub fn share_notice(group: &Group) {
+    if group.board.flags().has_notice.fetch_or(notice::is_given(), SeqCst) {
+        notice::give();
+    }
+}

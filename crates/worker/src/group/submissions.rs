@@ -1,0 +1,186 @@
+//! One process's part in its group's step. The last process to submit a tensor hands it to the agent, with no meeting.
+
+use std::ops::Range;
+
+use instep_protocol::encode;
+use instep_protocol::local::ARENA_TENSORS;
+use instep_protocol::tensor::Signature;
+use instep_protocol::weight::Weight;
+use instep_protocol::worker;
+use instep_reduce::{Combination, Contributor};
+use rustc_hash::FxHashSet;
+
+use super::Group;
+use super::board::Log;
+use super::shares::Cut;
+use super::table::{Declaration, Entry, Record, Table};
+use crate::shm::{Arena, copy_past_cache};
+use crate::step::{fractional_weight_error, too_many_tensors_error};
+use crate::{Error, Op, Rank};
+
+pub struct Submissions {
+    group: &'static Group,
+    pub table: Table,
+    /// How much of the log is in the table.
+    read: usize,
+    /// The entries that this process has reserved.
+    reserved: FxHashSet<usize>,
+    /// How many samples each process has, apart from those that are padding.
+    samples: Vec<u64>,
+    /// This process has submitted a mean.
+    is_weight_fixed: bool,
+}
+
+impl Submissions {
+    pub fn new(group: &'static Group, cut: Cut, samples: u64, leased: Vec<Range<u64>>) -> Self {
+        let runs = (0..cut.counted(samples)).map(|process| cut.run(samples, process));
+        Self {
+            group,
+            table: Table::new(group.processes(), leased),
+            read: 0,
+            reserved: FxHashSet::default(),
+            samples: runs.map(|run| run.end - run.start).collect(),
+            is_weight_fixed: false,
+        }
+    }
+
+    pub fn is_padding(&self) -> bool {
+        self.group.process() >= self.samples.len()
+    }
+
+    /// Brings the table up to date, and keeps the other processes from changing it.
+    pub fn lock(&mut self) -> Result<Log<'static>, Error> {
+        let log = self.group.board.lock_log();
+        let log = log.map_err(|error| Error::System(format!("can't lock this worker's table of tensors: {error}")))?;
+        self.catch_up(&log)?;
+        Ok(log)
+    }
+
+    fn catch_up(&mut self, log: &Log) -> Result<(), Error> {
+        let unreadable = || Error::System("the submissions in shared memory can't be read".into());
+        let mut news = log.bytes().get(self.read..).ok_or_else(unreadable)?;
+        while !news.is_empty() {
+            let (record, rest) = postcard::take_from_bytes(news).map_err(|_| unreadable())?;
+            self.table.apply(record);
+            self.read += news.len() - rest.len();
+            news = rest;
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, log: &mut Log, record: &Record) -> Result<(), Error> {
+        log.append(&encode(record)).ok_or_else(too_many_tensors_error)?;
+        self.catch_up(log)
+    }
+
+    pub fn set_weight(&mut self, value: f64) -> Result<(), Error> {
+        if self.is_weight_fixed {
+            return Err(worker::Error::LateWeight.into());
+        }
+        let mut log = self.lock()?;
+        self.append(&mut log, &Record::Weight { process: self.group.process(), value })
+    }
+
+    /// Returns the tensor's entry, and the bytes of the arena that this process is to write.
+    pub fn reserve(&mut self, signature: Signature, part: Option<&Range<u64>>) -> Result<(usize, Range<u64>), Error> {
+        let (process, size) = (self.group.process(), signature.dtype.size() as u64);
+        let tensor = Declaration { signature, is_in_parts: part.is_some() };
+        let mut log = self.lock()?;
+        let known = self.table.entries_named(&tensor.signature.name).iter().find(|at| !self.reserved.contains(at));
+        let index = known.copied().unwrap_or(self.table.entries.len());
+        if known.is_none() {
+            self.append(&mut log, &Record::Declared { process, tensor: tensor.clone() })?;
+        }
+        let entry = &self.table.entries[index];
+        if let Some(objection) = entry.objection(process, &tensor) {
+            return Err(Error::Misuse(objection));
+        }
+        let Some(place) = entry.place else {
+            let (name, most) = (&tensor.signature.name, ARENA_TENSORS.end >> 30);
+            return Err(Error::Misuse(format!("{name:?} takes the step of this worker's processes beyond {most} GiB")));
+        };
+        self.reserved.insert(index);
+        let copy = place + entry.offset_of_copy(process);
+        let whole = copy..copy + tensor.signature.bytes();
+        Ok((index, part.map_or(whole, |part| place + part.start * size..place + part.end * size)))
+    }
+
+    /// This process has written the bytes that `reserve` gave it.
+    pub fn publish(&mut self, arena: &Arena, index: usize, room: Range<u64>) -> Result<(), Error> {
+        let Entry { tensor, place, .. } = &self.table.entries[index];
+        let (place, signature) = (place.unwrap_or_default(), tensor.signature.clone());
+        let element = |at: u64| (at - place) / signature.dtype.size() as u64;
+        let elements = element(room.start)..element(room.end);
+        let mut log = self.lock()?;
+        self.append(&mut log, &Record::Written { process: self.group.process(), entry: index, elements })?;
+        self.is_weight_fixed |= signature.op.fixes_weight();
+        let entry = &self.table.entries[index];
+        if !entry.is_written() {
+            return Ok(());
+        }
+        if let Some(flaw) = entry.flaw() {
+            return Err(Error::Misuse(flaw));
+        }
+        if signature.op.fixes_weight() {
+            self.publish_weight(arena, &signature)?;
+        }
+        if !entry.tensor.is_in_parts {
+            drop(log);
+            self.combine(arena, entry, place)?;
+            log = self.lock()?;
+        }
+        let mut queued = self.table.queued;
+        // SAFETY: only the holder of the log pushes.
+        unsafe { arena.push(&mut queued, place, &encode(&signature)) }.ok_or_else(too_many_tensors_error)?;
+        self.append(&mut log, &Record::Published { entry: index, queued })
+    }
+
+    /// Those of the processes that are no padding.
+    fn weights(&self) -> impl Iterator<Item = Weight> {
+        let weight = |(samples, set): (&u64, &Option<f64>)| set.and_then(Weight::new).unwrap_or((*samples).into());
+        self.samples.iter().zip(&self.table.weights).map(weight)
+    }
+
+    /// Every process has submitted this mean, so no weight can change any more.
+    fn publish_weight(&self, arena: &Arena, mean: &Signature) -> Result<(), Error> {
+        if mean.op == Op::SampleMean && mean.dtype.is_integer() && !self.weights().all(Weight::is_whole) {
+            return Err(fractional_weight_error());
+        }
+        if self.table.weights.iter().any(Option::is_some) {
+            let total = self.weights().sum::<Weight>().to_f64();
+            if Weight::new(total).is_none() {
+                let most = Weight::RANGE.end();
+                return Err(Error::Misuse(format!("the weights of this worker's processes add up to over {most:e}")));
+            }
+            arena.set_weight(total);
+        }
+        Ok(())
+    }
+
+    /// Makes the group's tensor from the processes' copies, as a host does from its workers'.
+    fn combine(&self, arena: &Arena, entry: &Entry, place: u64) -> Result<(), Error> {
+        let (signature, memory) = (&entry.tensor.signature, arena.memory());
+        let contributor = |(weight, rank)| Contributor { rank: Rank(rank), weight };
+        let contributors = match signature.op {
+            Op::Mean | Op::SampleMean | Op::Sum => self.weights().zip(0..).map(contributor).collect(),
+            Op::Min | Op::Max | Op::Gather => vec![contributor((Weight::ONE, 0)); self.group.processes()],
+            Op::Broadcast(root) => vec![contributor((Weight::ONE, root.0))],
+        };
+        let bytes = signature.bytes();
+        let copy = |process| memory.get(place + entry.offset_of_copy(process), bytes).unwrap_or_default();
+        let combination = Combination::new(signature.clone(), contributors, self.samples.iter().sum());
+        let overflows = |range: Range<u64>| {
+            let Some(result) = combination.result(range.clone(), copy) else { return true };
+            // SAFETY: the arena is writable, only the last process to submit writes the group's tensor, and the ranges
+            // don't overlap. They end within the tensor's padding.
+            copy_past_cache(unsafe { memory.get_mut(place + range.start, result.len() as u64) }, &result);
+            false
+        };
+        let work = bytes as usize * self.group.processes();
+        if crate::parallel::combine(work, combination.ranges(), overflows, |one, other| one || other) {
+            let (name, dtype) = (&signature.name, signature.dtype.name());
+            return Err(Error::Misuse(format!("the sum of {name:?} over this worker's processes overflows {dtype}")));
+        }
+        Ok(())
+    }
+}
