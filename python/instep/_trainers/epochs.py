@@ -3,7 +3,7 @@
 import functools
 import math
 from collections.abc import Sized
-from typing import Any, NoReturn
+from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
 import torch
@@ -22,6 +22,13 @@ _OF_ALL_ITEMS = SequentialSampler, RandomSampler, DistributedSampler
 def _is_accelerates(sampler: object) -> bool:
     """Accelerate puts a subclass in the place of a `RandomSampler`, only to seed it."""
     return isinstance(sampler, RandomSampler) and type(sampler).__module__.startswith("accelerate.")
+
+
+class Adoption(NamedTuple):
+    step: int
+    """The job's last."""
+    is_granted: bool
+    """Whether `--adopt-settings` names it."""
 
 
 class Epochs:
@@ -112,7 +119,7 @@ class Epochs:
         return torch.randperm(len(self._loader.dataset), generator=generator).numpy()[: self._most]
 
     def arguments(
-        self, jobs: SamplerArguments | None, step: int, *, is_compared: bool, is_early: bool
+        self, jobs: SamplerArguments | None, step: int, *, is_compared: bool, is_early: bool, adoption: Adoption
     ) -> SamplerArguments:
         """What the job compares. It has a fingerprint of the first epoch.
 
@@ -148,8 +155,15 @@ class Epochs:
                 "loader once before that epoch",
                 "if the sampler is the same, call next(iter(loader)) once after you make the loader",
             )
-        has_had_stock_order = jobs.seed in map(fingerprint_of, (range(jobs.size), self._shuffle(0)))
-        return own if has_had_stock_order else jobs
+        if jobs.seed in map(fingerprint_of, (range(jobs.size), self._shuffle(0))):
+            return own
+        if not adoption.is_granted:
+            _refuse(
+                "the sampler's first epoch is not the one that an earlier version has saved for the job",
+                "give it the job's arguments and seed. If it has them, and only the program's hooks change its order, "
+                f"say so once with `instep run --adopt-settings {adoption.step}`",
+            )
+        return jobs
 
 
 def _refuse(what: str, hint: str) -> NoReturn:
