@@ -59,7 +59,8 @@ Random kills of three workers showed two more refusals. A worker that had not ye
 Members must submit the same names, but one may have read a set that another has not. So the sets can't be named in tensors, as samplers are. Each member submits one tensor whose shape depends only on the state, and the step takes the maximum.
 A list of new sets has its rank in the upper half of every number, so the maximum is one member's whole list. A second copy with the negated rank shows any rival.
 At first a member listed the sets that it had read, and at most eight. So if two members read different halves of a mixture of only four, a restart after that step could replace two of them unseen. Now a member lists all that it has made, up to 64, and marks those that it has read. The lists are then equal, and their maximum has every mark.
-A longer list on demand would have no limit. But the members could learn of it only by a mismatch, which repeats the step and counts against them.
+That still left sets out if over 64 were read, or if the members had made different ones, and a restart before they entered did not compare them. So a member that doesn't find its set in the result now gathers it in a further tensor of any length.
+Members without such a set learn of that by a mismatch, and take part in the next attempt. It costs one repeated step, and only in those cases. A larger fixed list would have cost every step 192 bytes for each place, and still had a limit.
 A member waits for the result only if it would change an order. So a conflict is found before the step is agreed, and other steps are not tied. That result also has the step's first position, against which `begins_at` is checked.
 
 Jobs without `instep.data` send no such tensor. If only some members have a data set, the first attempt is a mismatch, which all members see, and from then on all send it.
@@ -79,5 +80,4 @@ Jobs without `instep.data` send no such tensor. If only some members have a data
 - A set of at most one batch always counts as finished, so it may be replaced, as if the program had left a short rest out. If all workers have the new data and read them from their start, those get a whole pass, and less than a batch of the old is missed (tests/test_data_several_sets.py). A joiner's alone may be trained beside the job's.
 - A program that makes its sets on demand, and reads them only between steps, is refused when it resumes in a later set.
 - Items that the program copies out before its loop are its own array.
-- If over 64 sets have no order, or the members have made different ones, a step takes only one member's, and at most 64. A restart before the rest have entered doesn't compare those.
 - A program that makes the old data set and reads the new one at bare positions looks like one that [subtracts an offset](bugs/2402-second-set-of-shards-begins-in-mid-pass.md).

@@ -3,7 +3,7 @@
 import pytest
 
 import instep
-from harness import log
+from harness import local_rank, log
 from in_process import run_here
 from instep.data import Shards
 
@@ -97,6 +97,30 @@ def test_all_sets_enter_with_the_first_step_that_reads_them(cluster, workers, co
         with pytest.raises(instep.StateMismatch, match="trained twice"):
             run(cluster, mixture, until=2, count=count, changed=changed)
     run(cluster, mixture, until=2, count=count, batch=2)
+    run(cluster, mixture, until=SIZE // 2, count=count, batch=8)
+    assert used(cluster) == each_once(count)
+
+
+def uneven_mixture(until, count):
+    """Only the first worker has made some held-out sets, so the members offer different lists."""
+    _held_out = [shards(4, 2000 + each) for each in range(0 if local_rank() else 3)]
+    mixture(until, count)
+
+
+@pytest.mark.parametrize("program, workers, count", [(mixture, 1, 150), (mixture, 3, 150), (uneven_mixture, 2, 4)])
+def test_sets_that_the_report_lacks_enter_with_their_first_step_too(cluster, program, workers, count):
+    options = {"dir": cluster.dir / "job", "min_workers": workers, "patience": 600}
+    cluster.finish(cluster.host(program, workers, {"until": 1, "count": count}, **options))
+
+    def saved_orders():
+        with instep.join({}, id, global_batch=2 * count) as job:
+            list(job.steps(1))
+            return len(job._replica._structure.data.all)
+
+    assert run_here(cluster, saved_orders) == count
+    for changed in 0, count - 1:
+        with pytest.raises(instep.StateMismatch, match="trained twice"):
+            run(cluster, mixture, until=2, count=count, changed=changed)
     run(cluster, mixture, until=SIZE // 2, count=count, batch=8)
     assert used(cluster) == each_once(count)
 

@@ -1,6 +1,7 @@
 """The tensor in which each member tells a step what it has read of `instep.data`. The members take its maximum.
 
-Members may have read different data sets, or none. So its shape depends only on the job's state.
+Members may have read different data sets, or none. So its shape depends only on the job's state. It has room for one
+list of new sets. If a member has read a set that this list lacks, all members gather such sets in a further tensor.
 """
 
 import functools
@@ -14,8 +15,11 @@ from ._data_orders import DataOrder, DataOrders, Sizes, Stage
 from ._tensors import Array
 
 NAME = "instep::data"
+FURTHER = f"{NAME}, further sets"
+"""It has a row for each member, with the new sets that the report's list lacks."""
+FURTHER_COUNT = f"{NAME}, number of further sets"
 MOST_NEW = 64
-"""So many data sets can enter the job in one step. Further ones enter in the next."""
+"""The report lists so many new sets."""
 ONLY_MADE = -1
 """The `passes` of a set that a member lists, but that enters only if another has read it."""
 _NOTHING = -(2**63)
@@ -71,8 +75,7 @@ class Report:
 
         Only the passes are not ranked. So of equal lists, the maximum has every set that any member has read.
         """
-        rows = np.zeros((MOST_NEW, _NEW_NUMBERS), "<i8")
-        rows[: len(sets)] = [(*each.key, each.passes - ONLY_MADE) for each in sets]
+        rows = _to_rows(sets, MOST_NEW)
         rank = len(sets) << 24 | zlib.crc32(rows[:, :-1].tobytes()) >> 8
         halves = rows.view("<u4").ravel().astype(np.int64)
         self._fields["best"], self._fields["worst"] = (rank << 32) + halves, (-rank << 32) + halves
@@ -90,9 +93,12 @@ class Report:
         use = self.uses[index]
         return bool(use["sizes"][0] > 0 and (use["sizes"] != -use["negated_sizes"]).any())
 
-    def orders_after(self) -> DataOrders:
+    def orders_after(self, further: Array) -> DataOrders:
         """When a data set enters, the job has gone on from those that are finished, or neither read nor as new."""
-        new, orders = _new_sets(self._fields["best"]), list(self._orders.all)
+        entering = dict(_new_sets(self._fields["best"]))
+        for key, passes in from_rows(further):
+            entering[key] = max(passes, entering.get(key, 0))
+        new, orders = list(map(New._make, entering.items())), list(self._orders.all)
         for index in np.flatnonzero(np.maximum(self.uses["passes"], self.uses["end"]) > 0).tolist():
             order, use = orders[index], self.uses[index]
             if use["passes"] > order.passes:
@@ -112,5 +118,23 @@ class Report:
 def _new_sets(numbers: Array) -> list[New]:
     if numbers[0] == _NOTHING:
         return []
-    rows = (numbers & 0xFFFFFFFF).astype("<u4").view("<i8").reshape(MOST_NEW, _NEW_NUMBERS).tolist()
+    return from_rows((numbers & 0xFFFFFFFF).astype("<u4").view("<i8"))
+
+
+def to_further(sets: list[New], count: int, rank: int, members: int) -> Array:
+    """The members take its sum. `count` is the most sets that any of them has."""
+    numbers = np.zeros((members, count, _NEW_NUMBERS), np.int64)
+    numbers[rank] = _to_rows(sets, count)
+    return numbers
+
+
+def _to_rows(sets: list[New], count: int) -> Array:
+    rows = np.zeros((count, _NEW_NUMBERS), "<i8")
+    for index, each in enumerate(sets):
+        rows[index] = *each.key, each.passes - ONLY_MADE
+    return rows
+
+
+def from_rows(numbers: Array) -> list[New]:
+    rows = numbers.reshape(-1, _NEW_NUMBERS).tolist()
     return [New(Key(*fields), passes + ONLY_MADE) for *fields, passes in rows if passes]

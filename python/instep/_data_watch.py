@@ -16,6 +16,7 @@
 
 import collections
 import contextlib
+import functools
 from typing import Any, NamedTuple, NoReturn
 
 import numpy as np
@@ -23,7 +24,7 @@ import numpy as np
 from . import _native
 from ._data_board import Key, begin_job
 from ._data_orders import DataOrder, DataOrders, Sizes
-from ._data_reports import MOST_NEW, NAME, ONLY_MADE, New, Report
+from ._data_reports import FURTHER, FURTHER_COUNT, MOST_NEW, NAME, ONLY_MADE, New, Report, from_rows, to_further
 from ._errors import MismatchError, Refused, StateMismatch
 from ._structure import Structure
 from ._tensors import Array
@@ -61,6 +62,9 @@ class DataWatch:
         """Whether one takes over from the job's in this step, which shows that other data are meant."""
         self._reports = False
         """Whether its steps have a `Report`. Those of a job without `instep.data` are spared it."""
+        self._number = 0
+        self._gathers_in: int | None = None
+        """The step in which some member is known to have further sets."""
 
     def follow(self, structure: Structure) -> None:
         """Gives the job's orders to every process of this worker."""
@@ -71,7 +75,7 @@ class DataWatch:
         self._reports |= bool(self.board.rows()["made_in"].any())
 
     def begin_step(self, step: object, number: int, samples: list[int]) -> None:
-        self._first_positions, self.has_new_sampler = samples[:1], False
+        self._number, self._first_positions, self.has_new_sampler = number, samples[:1], False
         self.board.publish(self._structure.data)
         header, self._step = self.board.header, step
         if not self._has_had_a_step:
@@ -86,10 +90,13 @@ class DataWatch:
             self.board.header["is_in_a_step"], self._step = 0, None
 
     def note_refusal(self, refusal: BaseException | None) -> bool:
-        """Whether only some members had a report, since the others have no data set yet. Then all send one."""
-        is_about_report = isinstance(refusal, MismatchError) and refusal.tensor == NAME
-        self._reports |= is_about_report
-        return is_about_report
+        """Whether only some members had a report, or further sets. All see that mismatch, and then send those too."""
+        if not (isinstance(refusal, MismatchError) and refusal.tensor in (NAME, FURTHER_COUNT)):
+            return False
+        self._reports = True
+        if refusal.tensor == FURTHER_COUNT:
+            self._gathers_in = refusal.step
+        return True
 
     def report(self) -> "OwnReport | None":
         rows, orders = self.board.rows(), self._structure.data
@@ -104,6 +111,7 @@ class DataWatch:
             self._first_positions,
             has_new_sampler=self.has_new_sampler,
             is_older_job=self._has_resumed and not orders.all,
+            gathers=self._gathers_in == self._number,
         )
 
 
@@ -119,8 +127,13 @@ class OwnReport:
         *,
         has_new_sampler: bool,
         is_older_job: bool,
+        gathers: bool,
     ) -> None:
-        """An older job has had steps without saving an order, as under an earlier release."""
+        """An older job has had steps without saving an order, as under an earlier release.
+
+        `gathers` says that another member has further sets.
+        """
+        self._gathers = gathers
         self._structure = structure
         self._rows = rows
         self._has_new_sampler = has_new_sampler
@@ -133,7 +146,9 @@ class OwnReport:
         self._beginning: dict[int, Key] = {}
         """For each order in which the step has begun a pass, the set that has."""
         self._new: list[New] = []
-        self._handle: int | None = None
+        self._needed: dict[Key, int] = {}
+        """The sets that must enter with this step, and their passes."""
+        self._handles: dict[str, int] = {}
         if samples:
             self._report.set_first_position(min(samples))
         for each in ((rows["end_in_a_step"] > 0) | (rows["passes"] > matches.passes)).nonzero()[0].tolist():
@@ -141,8 +156,9 @@ class OwnReport:
         if self._new:
             newest = matches.indexes[rows["made_in"] == rows["made_in"].max()]
             self._report.uses["is_among_newest"][newest[newest >= 0]] = 1
-            made = rows["key"][(rows["made_in"] > 0) & (matches.indexes < 0)]
-            self._report.offer(_offer(self._new, set(map(Key._make, made.tolist())), is_older_job=is_older_job))
+            made = set(map(Key._make, rows["key"][(rows["made_in"] > 0) & (matches.indexes < 0)].tolist()))
+            self._needed = _needed(self._new, made, is_older_job=is_older_job)
+            self._report.offer(_offer(self._needed, made))
 
     def _note(self, row: Any, index: int) -> None:
         key, end, passes = Key(*row["key"].tolist()), int(row["end_in_a_step"]), int(row["passes"])
@@ -187,16 +203,47 @@ class OwnReport:
 
     def submit(self, job: _native.Job, ticket: int) -> None:
         """Waits for the others' reports only if this one would change an order. It may be called again."""
-        if self._handle is None:
-            self._handle = job.submit(ticket, NAME, self._report.numbers, "max", 0)
-        if self._entering or self._resized:
-            with contextlib.suppress(Refused):
-                self._check(Report(self._orders, job.wait(ticket, self._handle)))
-            self._entering, self._resized = {}, []
+        handle = self._submit_once(job, ticket, NAME, self._report.numbers, "max")
+        if not (self._entering or self._resized or self._gathers):
+            return
+        with contextlib.suppress(Refused):
+            result = Report(self._orders, job.wait(ticket, handle))
+            self._check(result)
+            listed = dict(result.offers()[0])
+            further = [New(*each) for each in sorted(self._needed.items()) if listed.get(each[0], ONLY_MADE) < each[1]]
+            if further or self._gathers:
+                self._gather(job, ticket, further)
+        self._entering, self._resized, self._gathers = {}, [], False
+
+    def _submit_once(self, job: _native.Job, ticket: int, name: str, numbers: Array, op: str) -> int:
+        if name not in self._handles:
+            self._handles[name] = job.submit(ticket, name, numbers, op, 0)
+        return self._handles[name]
+
+    def _gather(self, job: _native.Job, ticket: int, own: list[New]) -> None:
+        """Members that have no further sets learn of these by a mismatch, and take part in the next attempt."""
+        count = job.wait(ticket, self._submit_once(job, ticket, FURTHER_COUNT, np.array([len(own)], np.int64), "max"))
+        _, rank, members, _ = job.membership(ticket)
+        numbers = to_further(own, int(count[0]), rank, len(members))
+        for theirs in job.wait(ticket, self._submit_once(job, ticket, FURTHER, numbers, "sum")):
+            self._check_reads_the_same(from_rows(theirs))
+
+    @functools.cached_property
+    def _made(self) -> set[Key]:
+        return set(map(Key._make, self._rows["key"][self._rows["made_in"] > 0].tolist()))
+
+    def _check_reads_the_same(self, offer: list[New]) -> None:
+        theirs = dict.fromkeys(each.key for each in offer if each.passes)
+        only_theirs = [key for key in theirs if key not in self._made]
+        only_own = [each.key for each in self._new if each.key not in theirs]
+        if only_theirs and only_own:
+            _refuse(
+                f"this worker reads {_in_full(only_own[0])}, and another reads {_in_full(only_theirs[0])}, "
+                f"{_HARM}\n{_SAME_EVERYWHERE}. Sort any list of files"
+            )
 
     def _check(self, result: Report) -> None:
-        made = set(map(Key._make, self._rows["key"][self._rows["made_in"] > 0].tolist()))
-        identities = {key.identity for key in made}
+        identities = {key.identity for key in self._made}
         lacking = [order for order in self._orders.all if order.is_in_use and order.identity not in identities]
         unfinished = [order for order in lacking if not result.is_finished(order)]
         for key, row in self._entering.items():
@@ -206,31 +253,23 @@ class OwnReport:
             if self._structure.began_earlier and self._orders.find(key.identity, key.sizes) is None:
                 _check_is_read_as_ever(key, row, result.first_position)
         for offer in result.offers():
-            theirs = [each.key for each in offer if each.passes]
-            only_theirs = [key for key in theirs if key not in made]
-            only_own = [each.key for each in self._new if each.key not in theirs]
-            if only_theirs and only_own:
-                _refuse(
-                    f"this worker reads {_in_full(only_own[0])}, and another reads {_in_full(only_theirs[0])}, "
-                    f"{_HARM}\n{_SAME_EVERYWHERE}. Sort any list of files"
-                )
+            self._check_reads_the_same(offer)
         if any(map(result.has_several_sizes, self._resized)):
             _refuse(
                 f"the members give their data set different batch sizes for its next pass, {_HARM}\n{_SAME_EVERYWHERE}"
             )
 
 
-def _offer(read: list[New], made: set[Key], *, is_older_job: bool) -> list[New]:
-    """All sets without an order, if they fit. Members that have read different ones then still offer equal lists.
-
-    An older job may have read each of two sets that differ only in their sizes. Neither may take the other's order.
-    """
+def _needed(read: list[New], made: set[Key], *, is_older_job: bool) -> dict[Key, int]:
+    """An older job may have read each of two sets that differ only in their sizes. Neither may take the other's."""
     counts = collections.Counter(key.identity for key in made)
-    needed = dict.fromkeys([key for key in made if is_older_job and counts[key.identity] > 1], 0) | dict(read)
-    for passes in dict.fromkeys(made, ONLY_MADE) | needed, needed, dict(read):
-        if len(passes) <= MOST_NEW:
-            break
-    return sorted(map(New._make, passes.items()))[:MOST_NEW]
+    return dict.fromkeys([key for key in made if is_older_job and counts[key.identity] > 1], 0) | dict(read)
+
+
+def _offer(needed: dict[Key, int], made: set[Key]) -> list[New]:
+    """All sets without an order, if they fit. Members that have read different ones then still offer equal lists."""
+    passes = dict.fromkeys(made, ONLY_MADE) | needed
+    return sorted(map(New._make, (passes if len(passes) <= MOST_NEW else needed).items()))[:MOST_NEW]
 
 
 def _may_be_confused(sizes: Sizes, own: DataOrder, alike: list[DataOrder], made: set[Sizes]) -> bool:
