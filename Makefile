@@ -31,6 +31,7 @@ build: .venv/run.installed
 	cargo build --release --package instep-cli --package instep-python
 	install -C $(TARGET)/release/instep $(BIN)/instep
 	install -C $(TARGET)/release/libinstep_native.so python/instep/_native.abi3.so
+	install -C -m 644 python/instep_rank.pth .venv/lib/*/site-packages
 
 # Two workers a core, on four hosts at least, so that three copies survive the loss of one.
 demo: build tools

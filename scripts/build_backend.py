@@ -12,6 +12,9 @@ from maturin import get_requires_for_build_editable  # noqa: F401
 
 # Under `data` of [tool.maturin]. An installer puts what is here in the environment's bin, as it is.
 SCRIPTS = Path("target/wheel/scripts")
+# These go beside the package.
+TOP_LEVEL = Path("target/wheel/platlib")
+TOP_LEVEL_FILES = "python/_instep_rank.py", "python/instep_rank.pth"
 
 
 class UnsupportedOperation(Exception):
@@ -39,6 +42,9 @@ def _stage_command(glibc: str | None = None) -> None:
     binary = next(message["executable"] for message in map(json.loads, lines) if message.get("executable"))
     SCRIPTS.mkdir(parents=True, exist_ok=True)
     shutil.copy(binary, SCRIPTS / "instep")
+    TOP_LEVEL.mkdir(exist_ok=True)
+    for file in TOP_LEVEL_FILES:
+        shutil.copy(file, TOP_LEVEL)
 
 
 def build_wheel(wheel_directory, config_settings=None, metadata_directory=None):

@@ -6,6 +6,8 @@ import os
 import pickle
 import random
 import re
+import subprocess
+import sys
 
 import numpy as np
 import pytest
@@ -16,10 +18,10 @@ from torch.distributed import _functional_collectives as functional
 from torch.distributed import all_reduce, get_rank
 from torch.utils.data import DataLoader, DistributedSampler
 
+import _instep_rank
 import instep.torch
-from harness import log
+from harness import INSTEP, log
 from harness.cluster import command_for
-from instep._checks import rank as rank_check
 
 DATA = torch.arange(4000.0).sin().view(-1, 4)
 
@@ -52,7 +54,7 @@ def train(batch_of, **options):
 
 
 def forget_who_has_asked():
-    rank_check._place[:] = bytes(len(rank_check._place))
+    _instep_rank._place[:] = bytes(len(_instep_rank._place))
 
 
 def ask_for_the_rank_in_every_way():
@@ -91,6 +93,30 @@ def ask_for_the_rank_in_every_way():
 
 def test_a_program_that_asks_for_its_rank_and_ignores_its_samples_is_refused(cluster):
     in_a_worker(cluster, ask_for_the_rank_in_every_way)
+
+
+LOOP = """
+import instep
+with instep.join({}, len, batch=1) as job:
+    for step in job.steps(2):
+        step.commit()
+"""
+ASK = "import os; os.environ.get('RANK')"
+EARLY_READS = {
+    "never": "",
+    "before the import": ASK,
+    "in a child": f"import subprocess, sys; subprocess.run([sys.executable, '-c', {ASK!r}], check=True)",
+    "in a parent": f"{ASK}; import subprocess, sys; sys.exit(subprocess.call([sys.executable, '-c', {LOOP!r}]))",
+    "before an exec": f"{ASK}; import sys; os.execv(sys.executable, [sys.executable, '-c', {LOOP!r}])",
+}
+
+
+@pytest.mark.parametrize("when", EARLY_READS)
+def test_a_rank_is_seen_in_every_interpreter_of_a_worker_from_its_start(tmp_path, when):
+    command = [INSTEP, "run", "--workers", "1", "--dir", tmp_path, "--", sys.executable, "-c", EARLY_READS[when] + LOOP]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=280, check=False)
+    is_refused = "has asked for its rank (<string>, line 1)" in result.stderr
+    assert (is_refused, result.returncode != 0) == (when != "never",) * 2, result.stderr
 
 
 def be_sound_about_the_rank():
