@@ -95,3 +95,11 @@ def test_a_released_step_that_was_compiled_names_that_if_it_replays_otherwise(cl
     start(cluster, Job(turns_without_compiling), LAST)
     assert cluster.hosts[0].wait(200) == 1
     assert "has used torch.compile on the optimizer or in on_apply" in cluster.hosts[0].output()
+
+
+def test_a_pytorch_that_cannot_turn_compiled_code_off_is_refused(monkeypatch):
+    model = torch.nn.Linear(1, 1)
+    optimizer = torch.optim.SGD(model.parameters(), 0.1)
+    monkeypatch.delattr(torch.compiler, "set_stance")
+    with pytest.raises(instep.UsageError, match=r"install PyTorch 2\.6 or later"):
+        instep.torch.join(model, optimizer, batch=1)

@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause.** PyTorch compiles anew for each rate, and after eight times runs the step uncompiled, which rounds otherwise. So the bits depended on the process's age.
 - **Fix.** `apply` [runs nothing compiled](../rounding.md#compiled-code). A step of an earlier release is replayed as the program has it, and a failed replay of one names `torch.compile`.
 - **Test.** Scenario 5202, tests/test_torch_compiled_steps.py, and the released job `turns`.
-- **What is left.** PyTorch before 2.6 has no way to turn compiled functions off.
+- **Older versions.** PyTorch before 2.6 has no way to turn compiled functions off, so `join` refuses it.

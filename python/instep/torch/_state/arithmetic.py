@@ -14,7 +14,8 @@ from typing import Any, NamedTuple
 
 import torch
 
-from ..._errors import StateMismatch
+from ..._errors import StateMismatch, UsageError
+from ..._native import note_wrong_arguments
 
 ADVICE = (
     "Give every worker the same PyTorch build and the same kernels. On a fleet of mixed CPUs, start the job with "
@@ -106,11 +107,16 @@ def uncompiled(function: Callable[..., None]) -> Callable[..., None]:
 
     A compiler rounds in its own way, and whether it runs depends on what the process has compiled before.
     """
-    # PyTorch has had this since 2.6.
-    set_stance = getattr(torch.compiler, "set_stance", contextlib.nullcontext)
+
+    if not hasattr(torch.compiler, "set_stance"):
+        note_wrong_arguments()
+        raise UsageError(
+            f"PyTorch {torch.__version__} can't turn compiled code off, so a replay might round otherwise\n"
+            "hint: install PyTorch 2.6 or later"
+        )
 
     def run(*arguments: object) -> None:
-        with set_stance("force_eager"), torch.jit.optimized_execution(False):  # type: ignore[attr-defined]
+        with torch.compiler.set_stance("force_eager"), torch.jit.optimized_execution(False):  # type: ignore[attr-defined]
             function(*arguments)
 
     # The loop may call `commit` from a compiled function, in which no stance can be set.
