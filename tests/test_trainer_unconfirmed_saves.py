@@ -82,6 +82,71 @@ def test_a_checkpoint_whose_writer_is_lost_before_the_rename_is_missed_aloud_and
     assert [it.name for it in (out() / "best").glob("*.ckpt")] == ["step=4.ckpt"]
 
 
+class SecondBestAtStep12(Line):
+    def validation_step(self, batch):
+        self.log("val", abs(self.global_step - 9.0))
+
+
+@contextlib.contextmanager
+def lost_in_its_rename(step, *, has_renamed):
+    def publish(draft, *args, stock=Draft.publish, **options):
+        if draft.step != step or has_renamed:
+            is_published = stock(draft, *args, **options)
+        if draft.step == step:
+            raise Killed
+        return is_published
+
+    with unconfirmed(step, 9), mock.patch.object(Draft, "publish", publish):
+        yield
+
+
+@pytest.mark.parametrize("fate", ["unconfirmed", "lost", "lost after its rename"])
+@pytest.mark.parametrize("filename", ["{step}", "best"])
+def test_the_best_checkpoint_is_the_best_of_those_that_were_saved(cluster, fate, filename):
+    def run():
+        return fit(SecondBestAtStep12(), ModelCheckpoint(out() / "best", filename, "val")).checkpoint_callback
+
+    if fate != "unconfirmed":
+        with lost_in_its_rename(8, has_renamed=fate != "lost"):
+            assert run_here(cluster, run) is None
+    with unconfirmed(8, 9), unconfirmed(9, 9), pytest.warns(UserWarning, match="step 8 in .*best may be missing"):
+        callback = run_here(cluster, run)
+    step = 8 if fate == "lost after its rename" else 12
+    assert steps_in(out() / "best")[Path(callback.best_model_path).name] == step
+    assert callback.best_model_score == abs(step - 9)
+
+
+def leave_step_8_out():
+    best = ModelCheckpoint(out() / "best", "{step}", "val")
+    with unconfirmed(8, 9), unconfirmed(9, 9):
+        fit(SecondBestAtStep12(), best)
+    log("end", best=Path(best.best_model_path).name)
+
+
+def test_all_members_take_a_checkpoint_back_that_is_left_out(cluster):
+    cluster.finish(cluster.host(leave_step_8_out, 2, min_workers=2, patience=600))
+    assert [it.best for it in cluster.events("end")] == ["step=12.ckpt"] * 2
+    assert steps_in(out() / "best") == {"step=12.ckpt": 12}
+
+
+@pytest.mark.parametrize("fate", ["unconfirmed", "lost", "lost after its rename"])
+def test_so_is_the_trainers(cluster, fate):
+    def train():
+        settings = {"max_steps": 6, "eval_steps": 2, "save_steps": 2, "warmup_steps": 0, "save_total_limit": 1}
+        settings |= {"load_best_model_at_end": True, "metric_for_best_model": "step"}
+        trainer = make_trainer(instep.transformers.Trainer, out(), settings)
+        trainer.compute_metrics = lambda _: {"step": -abs(trainer.state.global_step - 4.5)}
+        trainer.train()
+        return Path(trainer.state.best_model_checkpoint).name, trainer.state.best_metric
+
+    if fate != "unconfirmed":
+        with lost_in_its_rename(4, has_renamed=fate != "lost"):
+            assert run_here(cluster, train, env=ALONE) is None
+    with unconfirmed(4, 9), unconfirmed(5, 9):
+        best = run_here(cluster, train, env=ALONE)
+    assert best == (("checkpoint-4", -0.5) if fate == "lost after its rename" else ("checkpoint-6", -1.5))
+
+
 def test_fit_does_not_return_without_its_last_checkpoint(cluster):
     def run():
         return fit(Line(), ModelCheckpoint(out() / "last", "{step}"), max_epochs=1)

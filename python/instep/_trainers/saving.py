@@ -6,7 +6,7 @@ import threading
 import time
 import warnings
 from collections.abc import Callable, Iterator, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from .._errors import Error
 from .drafts import Draft, Folder
@@ -40,6 +40,15 @@ class _Save(NamedTuple):
     then: Callable[[], object]
 
 
+class Choice(NamedTuple):
+    """A checkpoint that a trainer has begun to count among its best, although it may never be published."""
+
+    folder: str
+    name: str
+    before: Any
+    """What the trainer needs to take that back, as JSON."""
+
+
 class SavesInJob:
     """Only a confirmed state is published. Until then the saves wait, in their order, so that none deletes too early.
 
@@ -58,6 +67,22 @@ class SavesInJob:
         self._loads_at_drafts = 0
         self._settled: int | None = None
         """The last step after which this worker has published the earlier saves, or has warned of them."""
+        self._published: int | None = None
+        """The last step whose drafts this worker has published."""
+
+    @property
+    def is_waiting(self) -> bool:
+        return bool(self._waiting)
+
+    def is_left_out(self, step: int, folder: str, is_there: Callable[[], bool]) -> bool:
+        """Whether a save that has waited for the step after this one is missing for good."""
+        if self._published == step:
+            return False
+        # That takes the draft of a writer that was paused just before its rename.
+        fence = Draft.create(Folder(folder), step)
+        fence.publish([])
+        fence.remove()
+        return not is_there()
 
     def save(self, step: int, url: str, write: Write, then: Callable[[], object]) -> None:
         """`then` follows once the files are there."""
@@ -72,7 +97,7 @@ class SavesInJob:
         elif self._waiting:
             warning = self.warning() if has_taken_it else warning
             if has_taken_it and is_writer and self._publish_drafts():
-                self._settled = step
+                self._settled, self._published = step, self._step
             self._remove_drafts()
             self._waiting.clear()
         if warning and is_writer and step != self._settled:

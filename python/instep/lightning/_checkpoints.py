@@ -22,8 +22,9 @@ from lightning.pytorch.plugins import TorchCheckpointIO
 
 from .._trainers.drafts import Folder, modified
 from .._trainers.hooks import replaced
-from .._trainers.members import call_site
+from .._trainers.members import call_site, pack, unpack
 from .._trainers.run import Run
+from .._trainers.saving import Choice
 
 STAMP = "instep"
 """The first key of a checkpoint."""
@@ -31,6 +32,7 @@ _ON_EXCEPTION = "on_exception"
 """The decision in the stamp of a checkpoint that a worker has saved as it left."""
 _UNSAVED = "_last_checkpoint_saved", "_last_global_step_saved", "_defer_save_until_validation"
 """Attributes that decide what is saved, and are not in the `state_dict`."""
+_OF_BEST = "best_k_models", "best_model_path", "best_model_score", "kth_best_model_path", "kth_value"
 Metrics = dict[str, tuple[float, str]]
 """Each one's value and type."""
 
@@ -115,6 +117,10 @@ class Checkpoints:
         """The callback that has made `_decision`."""
         self._is_repeated = False
         self._named_after_exception: set[str] = set()
+        self._best_before: list[dict[str, Any]] = []
+        """For each callback, as the step's end began."""
+        self._chosen: dict[int, str] = {}
+        """The path that each callback has saved as one of its top ones since."""
         self.inherited: set[str] = set()
         """Files that may be those of the job that this one was forked from."""
 
@@ -138,6 +144,29 @@ class Checkpoints:
         """`is_repeated` says that another process may have been through this step's end."""
         self._decision, self._deciding, self._saved, self._is_repeated = ("", {}), None, set(), is_repeated
 
+    def note_best(self) -> None:
+        self._best_before = [{name: getattr(each, name) for name in _OF_BEST} for each in self._callbacks]
+        for best in self._best_before:
+            best["best_k_models"] = dict(best["best_k_models"])
+        self._chosen = {}
+
+    def choices(self) -> list[Choice]:
+        return [Choice(*os.path.split(path), [at, pack(self._best_before[at])]) for at, path in self._chosen.items()]
+
+    def has_checkpoint(self, choice: Choice, step: int) -> bool:
+        """A program's own saving may put it anywhere. That shows in the earlier ones being missing too."""
+        index, before = choice.before
+        files, path = self._callbacks[index]._fs, os.path.join(choice.folder, choice.name)
+        files.invalidate_cache()
+        if not all(map(files.exists, unpack(before)["best_k_models"])):
+            return True
+        stamp = _read_stamp(files, path)
+        return stamp.job == self._run.members.job_id and stamp.step >= step if stamp else bool(files.exists(path))
+
+    def take_back(self, choice: Choice) -> None:
+        index, before = choice.before
+        vars(self._callbacks[index]).update(unpack(before))
+
     def repeat_saves(self) -> None:
         """Repeats those that are no longer due, as by a clock or at an earlier end of the job. They deleted files."""
         for callback in self._callbacks if self._is_repeated else ():
@@ -155,6 +184,8 @@ class Checkpoints:
         if self._run.is_fork and self._run.is_between_steps:
             self.inherited.discard(path)
         role = _role_of(path, self._deciding) if self._deciding else ""
+        if role == "top" and self._best_before:
+            self._chosen[self._callbacks.index(self._deciding)] = path
         stamp = {STAMP: json.dumps(_Stamp(self._run.members.job_id, self._run.job.applied, *self._decision, role))}
         return stamp | checkpoint | stamp
 

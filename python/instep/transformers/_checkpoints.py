@@ -16,9 +16,9 @@ from transformers.trainer_utils import PREFIX_CHECKPOINT_DIR
 
 from .._trainers.hooks import replaced
 from .._trainers.run import Run
-from .._trainers.saving import OF_WEIGHTS
+from .._trainers.saving import OF_WEIGHTS, Choice
 
-_OF_BEST = "best_metric", "best_global_step", "best_model_checkpoint"
+OF_BEST = "best_metric", "best_global_step", "best_model_checkpoint"
 _WEIGHTS = re.compile(r"(model|pytorch_model)(?:-\d{5}-of-\d{5})?\.(safetensors|bin)(?:\.index\.json)?")
 _STAMP = ".instep-job"
 """A file in each checkpoint that was saved as the best, with the id of the job that has saved it."""
@@ -170,6 +170,20 @@ def save_checkpoint(trainer: Any, run: Run, save_stock: Callable[[], None]) -> N
     run.save(folder, write, note_saved)
 
 
+def choices_of(trainer: Any, before: dict[str, Any]) -> list[Choice]:
+    step = trainer.state.best_global_step
+    if step == before.get("best_global_step", step):
+        return []
+    return [Choice(*os.path.split(_checkpoint_in(os.fspath(trainer._get_output_dir(None)), step)), before)]
+
+
+def is_saved_as_best(checkpoint: Path, run: Run) -> bool | None:
+    """`None` if it has no stamp."""
+    with contextlib.suppress(OSError):
+        return (checkpoint / _STAMP).read_text() == str(run.members.job_id)
+    return None
+
+
 def recall_best(trainer: Any, run: Run) -> bool:
     """Returns whether an earlier process has saved this step as the best.
 
@@ -183,14 +197,14 @@ def recall_best(trainer: Any, run: Run) -> bool:
         return False
     if saved.get("best_global_step") != state.global_step or not _is_own(file.parent, saved, state, run):
         return False
-    vars(state).update({name: saved[name] for name in _OF_BEST})
+    vars(state).update({name: saved[name] for name in OF_BEST})
     return True
 
 
 def _is_own(checkpoint: Path, saved: dict[str, Any], state: Any, run: Run) -> bool:
     """An earlier experiment may have left a checkpoint of the same step, even with the same logs."""
-    with contextlib.suppress(OSError):
-        return (checkpoint / _STAMP).read_text() == str(run.members.job_id)
+    if (is_stamped := is_saved_as_best(checkpoint, run)) is not None:
+        return is_stamped
     # A callback may have removed the stamp, and 0.2.0 wrote none.
     if state.best_model_checkpoint and not os.path.isdir(state.best_model_checkpoint):
         return True
