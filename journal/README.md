@@ -33,6 +33,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Forks, and starting from a checkpoint](forks.md)
 - [Format 5, and the migration from format 4](format.md)
 - [Fuzzing, hostile tests and the soak](fuzzing.md)
+- [The last gaps in the checks of a program](gaps-in-the-checks.md)
 - [Workers that keep giving a step up, and what `timeout` counts](giving-a-step-up.md)
 - [A grid of stable slots](grid.md)
 - [Proving the token, and TLS without certificates](handshake.md)

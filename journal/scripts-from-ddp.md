@@ -21,7 +21,7 @@ These options were reasoned about, and not built. The chosen rule needs no other
 `len(step.samples)` is not a use, because a script that is half converted takes its batch size from it. So after the rank has been asked for, and until the first use, `step.samples` is a subclass of `list` that notes every other call.
 A rank is asked for through `RANK`, a process group, or Accelerate's `process_index`. PyTorch and the trainers read it whatever the program does, so their reads count only where they choose data by it, as `DistributedSampler` does.
 
-It can't see a read before `import instep`, in a shell script or in a spawned process. Nor does it see a program that logs its samples and trains on others. pyarrow reads a list's memory without any call, so a sound program that gives it `step.samples` is refused, and the hint says to copy them.
+[Every interpreter of a worker is watched from its start](gaps-in-the-checks.md#the-rank), but a shell script is not. Nor does the rule see a program that logs its samples and trains on others. pyarrow reads a list's memory without any call, so a sound program that gives it `step.samples` is refused, and the hint says to copy them.
 
 ## Collectives
 **While a PyTorch program is in a job, its own collectives that move data are refused** (python/instep/torch/_checks/process_groups.py). A group of one is right where each worker has everything, so they are allowed in an evaluation and in the optimizer's step.

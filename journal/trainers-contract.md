@@ -106,6 +106,6 @@ For the last, four options were weighed.
 | **Also keep drafts, and publish them if the next step confirms the state without a load.** | Chosen. |
 
 ## What is left
-- If the writer is lost between that next step and the renaming of its drafts, the checkpoint is missing, since nothing can confirm a lost worker's draft. The step carries a warning, which the next writer gives. `fit` empties a `best_model_path` whose file is missing, as the Trainer does, and does not go back to an earlier best.
+- If the writer is lost between that next step and the renaming of its drafts, the checkpoint is missing, since nothing can confirm a lost worker's draft. The step carries a warning, which the next writer gives. The trainers then [go back to their earlier best](gaps-in-the-checks.md#a-checkpoint-that-is-left-out).
 - A variable or a callback's attribute that a batch's hook updates counts one process's batches. Nothing tells it from one that is meant to.
 - [3905](bugs/3905-train-mode-from-a-first-hook-is-refused.md) and [4225](bugs/4225-wrapped-training-step-refuses-a-callback.md) are needless refusals with another cause, and are still open.

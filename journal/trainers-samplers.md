@@ -19,7 +19,7 @@ The options were judged by reasoning.
 | Nothing but the length | A sampler that is seeded by rank would repeat items in silence. |
 | **A digest of the present epoch** | Chosen. Members name it in a tensor, and the state has it for joiners and resumes. It also covers the later epochs, which no check did before. |
 
-A job of 594fb2cb has only the fingerprint of its preview, which can't be drawn again. So it takes the sampler of its first resume, unless the epochs have other steps, or the job had one of the stock orders.
+A job of 594fb2cb has only the fingerprint of its preview, which can't be drawn again. So a sampler whose first epoch has another fingerprint is refused, until `--adopt-settings` says that its hooks are the cause.
 
 ## Jobs of 0.2.0
 Two habits of that version gave other orders, and the loader used to imitate them. Both are now refused, since the state shows that they may apply.

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+from unittest import mock
 
 import lightning
 import pytest
@@ -116,6 +117,23 @@ def test_the_hint_finishes_an_epoch_in_another_order(cluster):
         run_here(cluster, lambda: train(2, range(12, 24)))
     assert run_here(cluster, lambda: train(2, range(12, 24)), env={"INSTEP_ADOPT_SETTINGS": "1"}) == [16, 17, 18, 19]
     assert run_here(cluster, lambda: train(3, range(12, 24))) == [20, 21, 22, 23]
+
+
+@pytest.mark.parametrize("is_same", [True, False])
+def test_a_job_of_the_last_release_compares_the_samplers_first_epoch(cluster, is_same):
+    """Its steps have no order of their epoch."""
+
+    def train(steps, first):
+        return fit(InstepStrategy(), Own(lambda: range(first, first + 12), 12), steps)
+
+    with mock.patch.object(Epochs, "order_of", return_value=None):
+        run_here(cluster, lambda: train(1, 4))
+    first, env = (4, {}) if is_same else (12, {"INSTEP_ADOPT_SETTINGS": "1"})
+    if not is_same:
+        with pytest.raises(instep.StateMismatch, match="--adopt-settings 1`"):
+            run_here(cluster, lambda: train(2, first))
+    assert run_here(cluster, lambda: train(2, first), env=env) == list(range(first + 4, first + 8))
+    assert run_here(cluster, lambda: train(3, first)) == list(range(first + 8, first + 12))
 
 
 def test_a_sampler_that_gives_a_batch_less_than_its_length_is_refused(cluster):
