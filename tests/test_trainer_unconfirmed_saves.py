@@ -76,10 +76,12 @@ def test_a_checkpoint_whose_writer_is_lost_before_the_rename_is_missed_aloud_and
     with unconfirmed(8, 9), mock.patch.object(Draft, "publish", publish):
         assert run_here(cluster, run) is None
     with pytest.warns(UserWarning) as caught:
-        assert run_here(cluster, run).best_model_path == ""
-    for words in "checkpoint of step 8 in", "step=8.ckpt, is missing":
-        assert sum(words in str(it.message) for it in caught) == 1
+        assert run_here(cluster, run).best_model_path == str(out() / "best/step=4.ckpt")
+    assert sum("checkpoint of step 8 in" in str(it.message) for it in caught) == 1
     assert [it.name for it in (out() / "best").glob("*.ckpt")] == ["step=4.ckpt"]
+    (out() / "best/step=4.ckpt").unlink()
+    with pytest.warns(UserWarning, match="step=4.ckpt, is missing"):
+        assert run_here(cluster, run).best_model_path == ""
 
 
 class SecondBestAtStep12(Line):
