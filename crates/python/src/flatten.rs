@@ -5,7 +5,8 @@
 //! which stands for the next array of the list. `python/instep/_state/tree.py` reads it back.
 //!
 //! The node of a subclass has a `"class"` too (`python/instep/_state/classes.py`), and is `{"list": [...]}` for a list and
-//! `{"str": "..."}` for a string. The outermost node has no class, and has the keys of `python/instep/_state/structure.py`.
+//! `{"str": "..."}` for a string. That of a `DTensor` has a `"placement"` (`python/instep/_state/shards.py`).
+//! The outermost node has no class, and has the keys of `python/instep/_state/structure.py`.
 
 use std::borrow::Cow;
 use std::fmt::Write;
@@ -44,12 +45,32 @@ pub struct Leaf {
     pub data: Data,
     /// Where the user's own array begins, if in host memory. `data` may be a copy.
     pub address: Option<usize>,
+    /// If `data` has only some rows of the array.
+    pub whole: Option<Whole>,
 }
+
+pub struct Whole {
+    pub shape: Shape,
+    /// The number of the first element that this process has.
+    pub first: u64,
+}
+
+/// A `DTensor`'s node and local part, and the fields of its [`Whole`].
+type Distributed<'py> = (String, Bound<'py, PyAny>, Option<(Vec<u64>, u64)>);
 
 pub enum Data {
     Host(Pinned),
     /// With its room in the [`Mirror`].
     Mirrored(Shape, Range<usize>),
+}
+
+impl Data {
+    pub fn shape(&self) -> &Shape {
+        match self {
+            Self::Host(array) => &array.shape,
+            Self::Mirrored(shape, _) => shape,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -91,6 +112,7 @@ pub fn flatten(replica: &Bound<'_, PyAny>, memo: &mut Memo, mirror: Option<Mirro
     let state = replica.call_method0(intern!(py, "current"))?;
     let portable = &replica.getattr(intern!(py, "portable"))?;
     let describe_class = &replica.getattr(intern!(py, "describe_class"))?;
+    let describe_shard = &replica.getattr(intern!(py, "describe_shard"))?;
     let mut walk = Walk {
         flat: Flat { mirror, leaves: Vec::with_capacity(memo.unique_names.1.len()), ..Flat::default() },
         path: String::new(),
@@ -99,6 +121,7 @@ pub fn flatten(replica: &Bound<'_, PyAny>, memo: &mut Memo, mirror: Option<Mirro
         long_texts: 0,
         portable,
         describe_class,
+        describe_shard,
     };
     walk.value(&state, 0)?;
     walk.memo.views.truncate(walk.flat.leaves.len());
@@ -172,6 +195,7 @@ struct Walk<'a, 'py> {
     long_texts: usize,
     portable: &'a Bound<'py, PyAny>,
     describe_class: &'a Bound<'py, PyAny>,
+    describe_shard: &'a Bound<'py, PyAny>,
 }
 
 impl<'py> Walk<'_, 'py> {
@@ -210,6 +234,10 @@ impl<'py> Walk<'_, 'py> {
         } else if let Ok(tuple) = value.cast::<PyTuple>() {
             self.sequence(r#"{"tuple":["#, tuple.iter(), depth)?;
             self.end_node(value, !value.is_exact_instance_of::<PyTuple>())
+        } else if tensor.is_none()
+            && let Some(distributed) = self.describe_shard.call1((value, &self.path))?.extract()?
+        {
+            self.distributed(distributed, depth)
         } else {
             let (node, array, original): (String, Bound<'py, PyUntypedArray>, Option<Original<'py>>) =
                 self.portable.call1((value, &self.path))?.extract()?;
@@ -228,6 +256,16 @@ impl<'py> Walk<'_, 'py> {
             }
             Ok(())
         }
+    }
+
+    /// The local part is the leaf. Where it lies depends on the number of processes, so that is no part of the state.
+    fn distributed(&mut self, (node, local, whole): Distributed<'py>, depth: usize) -> PyResult<()> {
+        let (start, layouts, index) = (self.flat.tree.len(), self.layouts.len(), self.flat.leaves.len());
+        self.value(&local, depth)?;
+        self.flat.tree.replace_range(start.., &node);
+        self.layouts.truncate(layouts);
+        self.flat.leaves[index].whole = whole.map(|(shape, first)| Whole { shape: shape.into(), first });
+        Ok(())
     }
 
     fn long_text(&mut self, text: &Bound<'py, PyString>) -> PyResult<()> {
@@ -292,7 +330,7 @@ impl<'py> Walk<'_, 'py> {
         self.layouts.extend(layout.map(|layout| (self.flat.leaves.len(), layout)));
         self.flat.tree.push_str(node);
         let name = append(&mut self.flat.names, &self.path);
-        self.flat.leaves.push(Leaf { name, element, data, address });
+        self.flat.leaves.push(Leaf { name, element, data, address, whole: None });
     }
 
     /// Closes the node of a container or a string whose contents have been written.

@@ -14,7 +14,7 @@ use crate::error::exception;
 use crate::floats::Checksum;
 use crate::job::{LONG_COPY_BYTES, Worker};
 use crate::step::Submitter;
-use crate::tensor::{Tensor, storage_of};
+use crate::tensor::{Tensor, local_part, storage_of};
 
 struct Parameter {
     /// That of its gradient in a step.
@@ -312,7 +312,7 @@ fn version(tensor: &Bound<'_, PyAny>) -> PyResult<u64> {
 
 /// `None` unless the gradient is plain and in host memory.
 fn read<R>(gradient: &Bound<'_, PyAny>, pass: impl FnOnce(DType, &[u8]) -> R) -> Option<R> {
-    let tensor = Tensor::plain_on_host(gradient)?;
+    let tensor = Tensor::plain_on_host(&local_part(gradient))?;
     // SAFETY: it is plain, and this thread keeps the interpreter lock and runs no Python code.
     Some(pass(tensor.element.combinable?, unsafe { tensor.bytes() }))
 }

@@ -2,6 +2,7 @@
 //!
 //! It knows only plain, dense tensors of PyTorch 2.10 or later. Each caller leaves any other to Python.
 
+use std::borrow::Cow;
 use std::ffi::{c_int, c_void};
 use std::mem::MaybeUninit;
 use std::ops::Range;
@@ -67,6 +68,17 @@ pub fn know_tensors(classes: [Py<PyAny>; 2], api: &Bound<'_, PyAny>) -> PyResult
 pub fn is_plain(value: &Bound<'_, PyAny>) -> bool {
     let is_its = |class: &Py<PyAny>| class.as_ptr() == value.get_type_ptr().cast();
     TORCH.get(value.py()).is_some_and(|torch| torch.classes.iter().any(is_its))
+}
+
+/// The plain tensor in a `DTensor`, or else the value itself. See `python/instep/_arrays/view.py`.
+pub fn local_part<'a, 'py>(value: &'a Bound<'py, PyAny>) -> Cow<'a, Bound<'py, PyAny>> {
+    if !is_plain(value)
+        && value.get_type().name().is_ok_and(|name| name == "DTensor")
+        && let Ok(local) = value.getattr(intern!(value.py(), "_local_tensor"))
+    {
+        return Cow::Owned(local);
+    }
+    Cow::Borrowed(value)
 }
 
 pub struct Tensor {

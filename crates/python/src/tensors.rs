@@ -12,7 +12,7 @@ use twox_hash::XxHash3_64;
 use crate::array::{self, Element};
 use crate::floats::{self, Transfer};
 use crate::prefetch;
-use crate::tensor::Tensor;
+use crate::tensor::{Tensor, local_part};
 
 fn listed<'py>(items: &Bound<'py, PyAny>) -> PyResult<Vec<Bound<'py, PyAny>>> {
     items.try_iter()?.collect()
@@ -24,12 +24,14 @@ pub fn versions_of<'py>(tensors: &Bound<'py, PyAny>) -> PyResult<Vec<Bound<'py, 
     prefetch::each(&listed(tensors)?).map(|tensor| tensor.getattr(pyo3::intern!(tensors.py(), "_version"))).collect()
 }
 
-/// A hash of the tensors' devices, addresses, types, shapes and strides. `None` unless [`Tensor`] knows them all.
+/// A hash of their local parts' devices, addresses, types, shapes and strides. `None` unless [`Tensor`] knows them all.
 #[pyfunction]
 pub fn hash_of_layouts(tensors: &Bound<'_, PyAny>) -> PyResult<Option<u64>> {
     let mut words = Vec::new();
     for tensor in prefetch::each(&listed(tensors)?) {
-        let Some(Tensor { device, address, element, shape, strides }) = Tensor::of(tensor) else { return Ok(None) };
+        let Some(Tensor { device, address, element, shape, strides }) = Tensor::of(&local_part(tensor)) else {
+            return Ok(None);
+        };
         words.extend([address, std::ptr::from_ref(element).addr(), shape.len()].map(|word| word as u64));
         words.extend(device.map(|word| word as u64));
         words.extend(shape.into_iter().chain(strides.into_iter().map(|stride| stride as u64)));

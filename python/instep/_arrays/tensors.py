@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from .._errors import UnsupportedType
+from .view import is_distributed, local_part
 
 Array = NDArray[Any]
 Convert = Callable[[Array], Any]
@@ -23,7 +24,7 @@ def is_torch(value: object) -> bool:
 
 
 class Layout(NamedTuple):
-    """Where the elements of an array or a tensor lie. crates/python/src/sharing.rs has the same rules."""
+    """Where the elements of an array, or of a tensor's local part, lie. crates/python/src/sharing.rs has its rules."""
 
     device: str
     """Names the address space, and is empty for host memory."""
@@ -38,6 +39,7 @@ class Layout(NamedTuple):
         if isinstance(value, np.ndarray):
             device, address, strides = "", value.ctypes.data, list(value.strides)
         else:
+            value = local_part(value)
             device = "" if value.device.type == "cpu" else str(value.device)
             address, strides = value.data_ptr(), [stride * value.itemsize for stride in value.stride()]
         axes = tuple((extent, stride if extent > 1 else 0) for extent, stride in zip(value.shape, strides, strict=True))
@@ -102,7 +104,7 @@ def adopt_layouts(module: Any, state: Mapping[str, Any], *, with_buffers: bool =
     own = {id(tensor) for tensor in (*module.parameters(), *(module.buffers() if with_buffers else ()))}
     for name, tensor in module.state_dict(keep_vars=True).items():
         saved: Any = state.get(name)
-        if id(tensor) not in own or not is_torch(saved):
+        if id(tensor) not in own or not is_torch(saved) or is_distributed(tensor):
             continue
         is_alike = (saved.shape, saved.dtype, saved.device) == (tensor.shape, tensor.dtype, tensor.device)
         if is_alike and Layout.of(saved) != Layout.of(tensor):
@@ -137,8 +139,8 @@ def numpy_dtype(dtype: Any) -> np.dtype[Any]:
 
 
 def from_torch(tensor: Any, name: str) -> Array:
-    """A view of a tensor in host memory, or a copy of one on an accelerator."""
-    torch = sys.modules["torch"]
+    """A view of a tensor's local part in host memory, or a copy of one on an accelerator."""
+    torch, tensor = sys.modules["torch"], local_part(tensor)
     try:
         if tensor.itemsize <= 2 and tensor.is_floating_point() and tensor.dtype != torch.float16:
             bits = tensor.detach().view(getattr(torch, _INTEGER_OF_SIZE[tensor.itemsize]))
@@ -164,6 +166,8 @@ def to_numpy(tensor: Any, name: str) -> tuple[Array, Convert | None]:
         check_not_masked(tensor, f'"{name}"')
         return (tensor if tensor.dtype.isnative else tensor.astype(tensor.dtype.newbyteorder())), None
     if is_torch(tensor):
+        if is_distributed(tensor):
+            raise UnsupportedType(f'"{name}" is a DTensor\nhint: submit its full_tensor(), or its to_local()')
         return from_torch(tensor, name), partial(to_torch, device=tensor.device)
     if isinstance(tensor, np.generic):
         return np.asarray(tensor), lambda result: result[()]

@@ -16,6 +16,7 @@ import numpy as np
 
 from .. import _native
 from .._arrays.tensors import is_torch
+from .._arrays.view import is_distributed, local_part
 from .._state.places import Extent, Footprint, extent_of, is_array
 from .nodes import is_native
 from .objects import generator_state
@@ -49,6 +50,9 @@ class Contents:
         if not is_array(value):
             if marker := _marker_of(value):
                 self._others[id(value)] = marker
+        elif is_distributed(value):
+            # Its local part is in reach too, but PyTorch counts the writes here.
+            self._others[id(value)] = lambda: value._version
         elif _has_counter(value) and (len(self._arrays) >= _ARRAYS_IN_EVERY_STEP or not value.is_cpu):
             self._counted[id(value)] = value
         elif not _is_in_a_file(value):
@@ -101,6 +105,7 @@ def _with_samples(checksums: Marks, arrays: dict[int, Any]) -> Marks:
 
 def checksum_of(value: Any) -> object:
     """Of all of an array in host memory, or of a sample of one on an accelerator."""
+    value = local_part(value)
     if not is_torch(value):
         value = np.ascontiguousarray(value)
     elif value.is_cpu and extent_of(value):
@@ -128,7 +133,7 @@ def samples_of(arrays: Iterable[Any]) -> list[bytes]:
 
 def lattice_of(value: Any) -> Any:
     """A view of a small array, or of evenly spaced elements of a large one. PyTorch counts no write to it."""
-    value = value.data if is_torch(value) else np.asarray(value)
+    value = local_part(value).data if is_torch(value) else np.asarray(value)
     steps, counts = [1] * value.ndim, list(value.shape)
     while math.prod(counts) > _SAMPLED_ELEMENTS:
         axis = counts.index(max(counts))

@@ -29,7 +29,7 @@ _CHANNELS = io.IOBase, logging.Filterer, threading.Thread, queue.Queue, queue.Si
 """These lead out of the thread, and others may change them at any moment."""
 _CLOSED_MODULES = (
     *("_abc.", "_asyncio.", "asyncio.", "concurrent.", "multiprocessing.", "socket.", "subprocess.", "threading."),
-    *("instep._", "instep.torch._", "torch._ops.", "torch._dynamo.", "torch.autograd."),
+    *("instep._", "instep.torch._", "torch._ops.", "torch._dynamo.", "torch.autograd.", "torch.distributed."),
 )
 _IMMUTABLE_TYPE = 1 << 8
 """The flag of a class that is written in C."""
@@ -223,4 +223,6 @@ def _bookkeeping(kind: type) -> list[str]:
         return [name for name in vars(torch.nn.Module()) if "hook" in name] + ["_non_persistent_buffers_set"]
     if torch and issubclass(kind, torch.optim.Optimizer):
         return ["_opt_called", "_zero_grad_profile_name", "_warned_capturable_if_run_uncaptured"]
+    if torch and issubclass(kind, torch.Tensor) and hasattr(kind, "_local_tensor"):
+        return ["_spec"]
     return ["_per_optimizer_states"] if torch and issubclass(kind, torch.amp.GradScaler) else []

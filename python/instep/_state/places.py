@@ -11,6 +11,7 @@ import numpy as np
 
 from .. import _native
 from .._arrays.tensors import Layout, is_torch
+from .._arrays.view import local_part
 
 Path = tuple[str, ...]
 """The keys and indices that lead to an entry."""
@@ -64,6 +65,7 @@ def is_array(value: Any) -> bool:
 def is_same_memory(old: Any, new: Any) -> bool:
     """This runs for every array in every step, so it avoids `Layout` where it can."""
     if is_torch(old) and is_torch(new):
+        old, new = local_part(old), local_part(new)
         is_alike = old.layout == new.layout and old.shape == new.shape
         return bool(is_alike and old.data_ptr() == new.data_ptr() and old.stride() == new.stride())
     return old is new or Layout.of(old) == Layout.of(new)
@@ -87,6 +89,7 @@ def extent_of(value: Any) -> Extent | None:
     if issubclass(type(value), np.ndarray):
         return Extent("", *_native.addresses_of(value)) if value.size else None
     if is_array(value):
+        value = local_part(value)
         # A sparse tensor has no address, and that of an empty one is zero.
         with contextlib.suppress(RuntimeError, ValueError):
             if start := value.data_ptr():

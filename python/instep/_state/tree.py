@@ -5,6 +5,7 @@ The tree that is read here is written, and described, in crates/python/src/flatt
 
 import ast
 import contextlib
+import itertools
 import json
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -13,11 +14,13 @@ import numpy as np
 
 from .._arrays.jax import from_jax, is_jax
 from .._arrays.tensors import Array, Layout, check_not_masked, from_torch, is_torch, locked_owner, numpy_dtype
+from .._arrays.view import local_part
 from .._errors import UnsupportedType
 from .classes import Classes, Description, copied, has_class
 from .ordered_dicts import text_of
 from .places import Path, places
 from .restore import Entry, restore_arrays
+from .shards import Loading
 from .structure import Structure
 from .ties import Targets
 
@@ -100,13 +103,15 @@ def restore(
 ) -> Any:
     """The state that a tree and its arrays describe, made of `old`'s own arrays wherever they fit."""
     remaining = iter(arrays.items())
-    entries = []
+    entries: list[Entry] = []
     locked = []
-    origins, targets = structure.origins, structure.targets(places(old))
+    found = places(old)
+    origins, targets, shards = structure.origins, structure.targets(found), Loading(found)
 
     def collect(node: dict[str, Any], old_value: Any, path: Path) -> None:
         name, array = next(remaining)
-        entry = Entry(name, node["array"], _with_own_type(array, node.get("dtype")), old_value)
+        saved = shards.own_part(len(entries), name, node, _with_own_type(array, node.get("dtype")), old_value)
+        entry = Entry(name, node["array"], saved, local_part(old_value))
         entry.device = (devices or {}).get(name)
         entry.priority = origins.priority(path, old_value)
         entry.may_keep_memory = not targets.is_left_alone(path)
@@ -120,7 +125,7 @@ def restore(
     # Which array may keep its memory depends on all the others, so they are gathered before any is written.
     _Walk(collect, None, targets, reuse_containers=False).restore(tree, old)
     with _unlocked(locked):
-        values = iter(restore_arrays(entries, sharing))
+        values = itertools.starmap(shards.whole, enumerate(restore_arrays(entries, sharing)))
     return _Walk(lambda *_: next(values), classes, targets, reuse_containers=reuse_containers).restore(tree, old)
 
 

@@ -7,6 +7,7 @@ from typing import Any
 
 import torch
 
+from ..._arrays.view import local_part
 from ..._checks.objects import load_generator, refill, set_attributes
 from ..._errors import StateMismatch
 from ..._state.classes import find_member
@@ -102,7 +103,7 @@ class Decoder:
         if self._is_load:
             self._known.loaded_forms[path] = Form(is_with_model, is_flat)
             tensor = tensor.to(self._known.devices.of_attribute(path, tensor, is_with_model=is_with_model))
-        if strides and list(tensor.stride()) != strides:
+        if strides and list(tensor.stride()) != strides and local_part(tensor) is tensor:
             tensor.data = tensor.data.as_strided(tensor.shape, strides)
         if is_parameter and not isinstance(tensor, torch.nn.Parameter):
             tensor = torch.nn.Parameter(tensor, requires_grad=False)

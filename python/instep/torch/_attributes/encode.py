@@ -16,6 +16,7 @@ import numpy as np
 import torch
 from torch.optim.lr_scheduler import LRScheduler
 
+from ..._arrays.view import is_distributed
 from ..._checks.objects import attributes_of, generator_state
 from ..._errors import changed_state
 from ..._state.names import name_of
@@ -95,7 +96,7 @@ class Encoder:
         for key, item in known.saved_items(value).items():
             if type(key) is not str or "/" in key:
                 return None
-            if type(item) is torch.Tensor:
+            if type(item) is torch.Tensor or is_distributed(item):
                 address, name = id(item), f"{path}/{key}"
                 is_known = address in known.referred or address in saved.paths or address in paths
                 form = known.loaded_forms.get(name)

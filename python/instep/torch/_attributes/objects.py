@@ -9,6 +9,7 @@ from typing import Any
 import torch
 from torch.optim.lr_scheduler import LRScheduler
 
+from ..._arrays.view import is_distributed
 from ..._checks.local import Local
 from ..._checks.objects import generator_state
 from ..._native import Watch
@@ -185,7 +186,8 @@ def _names_of_pytorch(owner: object) -> set[str]:
 def _is_flat(state: dict[Any, Any]) -> bool:
     if not all(isinstance(key, torch.Tensor) and type(entry) is dict for key, entry in state.items()):
         return False
-    return {type(value) for entry in state.values() for value in entry.values()} <= {torch.Tensor, *SCALARS}
+    examples = {type(value): value for entry in state.values() for value in entry.values()}
+    return all(kind in (torch.Tensor, *SCALARS) or is_distributed(value) for kind, value in examples.items())
 
 
 def _has_only_a_dict(holder: object) -> bool:

@@ -4,6 +4,7 @@ import math
 
 import torch
 
+from ..._arrays.view import local_part
 from ..._checks.local import Local
 from ..._errors import StateMismatch
 from .._program.modules import ModuleTree
@@ -15,7 +16,7 @@ _ROUNDINGS = 64
 
 class Constants:
     def __init__(self, tree: ModuleTree, local: Local) -> None:
-        saved = [*tree.parameters.values(), *tree.saved_buffers.values()]
+        saved = [*map(local_part, tree.parameters.values()), *tree.saved_buffers.values()]
         memory = {each.untyped_storage().data_ptr() for each in saved if _is_plain(each)}
         # The length of a cache may differ among workers, so only those of equal shapes are compared.
         buffers = {

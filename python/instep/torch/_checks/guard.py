@@ -28,6 +28,7 @@ import torch
 from torch.amp.grad_scaler import GradScaler
 
 from ... import _native
+from ..._arrays.view import local_part
 from ..._errors import changed_state
 from .._attributes import Objects, Saved, first_difference
 from .._program.modules import ModuleTree
@@ -270,6 +271,7 @@ class _Views:
         names, layouts, self._layouts = list(tensors), self._layouts, _native.hash_of_layouts(tensors.values())
         if layouts is not None and (names, layouts) == (self._names, self._layouts):
             return []
+        tensors = {name: local_part(tensor) for name, tensor in tensors.items()}
         addresses = list(map(torch.Tensor.data_ptr, tensors.values()))
         strides = map(torch.Tensor.stride, tensors.values())
         forms: list[object] = list(zip(map(_FORM, tensors.values()), strides, strict=True))
@@ -306,7 +308,9 @@ def _replaced(before: Saved, now: Saved) -> list[str]:
 
 def _is_equal(one: Any, other: Any) -> bool:
     if isinstance(one, torch.Tensor) and isinstance(other, torch.Tensor):
-        return (one.dtype, one.device) == (other.dtype, other.device) and torch.equal(one, other)
+        return (one.dtype, one.device) == (other.dtype, other.device) and torch.equal(
+            local_part(one), local_part(other)
+        )
     return type(one) is type(other) and np.asarray(one).tobytes() == np.asarray(other).tobytes()
 
 
@@ -352,7 +356,7 @@ def _bits(views: list[torch.Tensor]) -> bytes:
 
 
 def checksum(parameter: torch.Tensor) -> int:
-    return zlib.crc32(parameter.detach().contiguous().view(-1).view(torch.uint8).numpy(force=True).data)
+    return zlib.crc32(local_part(parameter).detach().contiguous().view(-1).view(torch.uint8).numpy(force=True).data)
 
 
 def _complain(name: str) -> NoReturn:

@@ -14,6 +14,7 @@ import numpy as np
 import torch
 
 from ..._arrays.tensors import from_torch
+from ..._arrays.view import local_part
 from ..._errors import UsageError, changed_state
 from ..._process.memory import spare_bytes
 from .._attributes import Saved, first_difference, new_values
@@ -207,7 +208,7 @@ def _backup_on_the_host(values: list[Any]) -> _Undo | None:
 
 def _backup(values: Iterable[object], device: str | None = None) -> _Undo:
     """Copies the arrays, by default on their own devices. Returns what gives each its memory and its values back."""
-    distinct = {id(each): each for each in values}.values()
+    distinct = {id(each): each for each in map(local_part, values)}.values()
     tensors = [
         (each, each.data, each.data.to(device, copy=True)) for each in distinct if isinstance(each, torch.Tensor)
     ]

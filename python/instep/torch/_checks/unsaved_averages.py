@@ -21,6 +21,7 @@ import torch
 
 from ... import _native
 from ..._arrays.tensors import Array
+from ..._arrays.view import local_part
 from ..._errors import changed_state
 from .._program.optimizers import parameters_of
 from .._program.search import PLAIN_TENSORS, Found, Reference, Search
@@ -86,13 +87,14 @@ class Averages:
         read_state: Callable[[], object],
         search: Search | None = None,
     ) -> None:
-        self._everything = list(model.parameters())
+        self._everything: list[torch.Tensor] = list(map(local_part, model.parameters()))
         self._read_state = read_state
         shapes = Counter(parameter.shape for parameter in self._everything)
         usable = {
-            name: parameter
+            name: local
             for name, parameter in parameters.items()
-            if parameter.requires_grad and parameter.numel() >= _FEWEST_ELEMENTS and _is_usable(parameter)
+            if parameter.requires_grad and (local := local_part(parameter)).numel() >= _FEWEST_ELEMENTS
+            if _is_usable(local)
         }
         by_part: dict[str, str] = {}
         sizes = Counter[str]()
@@ -136,7 +138,7 @@ class Averages:
             found,
             arrays=cache(lambda: self.search.numpy_arrays(found())),
             trained=cache(lambda: self._trained(found())),
-            state=cache(lambda: [leaf for _, leaf in leaves("", self._read_state())]),
+            state=cache(lambda: [local_part(leaf) for _, leaf in leaves("", self._read_state())]),
         )
 
     def _trained(self, found: Found) -> list[object]:
@@ -148,7 +150,9 @@ class Averages:
         for each in trained:
             if isinstance(each, dict | list | tuple):
                 trained += each.values() if isinstance(each, dict) else each
-        arrays: list[Any] = [it for it in trained if type(it) is np.ndarray or type(it) in PLAIN_TENSORS]
+        arrays: list[Any] = [
+            it for it in map(local_part, trained) if type(it) is np.ndarray or type(it) in PLAIN_TENSORS
+        ]
         return [each for each in arrays if each.shape in self._shapes]
 
 

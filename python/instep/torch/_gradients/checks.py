@@ -17,6 +17,7 @@ import torch
 from torch.utils.hooks import RemovableHandle
 
 from ..._arrays.tensors import Array, numpy_dtype
+from ..._arrays.view import local_part
 from ..._errors import UsageError
 from ..._native import Hooks
 from ..._step import Step
@@ -103,7 +104,7 @@ class Gradients:
 
     def has_any(self) -> bool:
         """Whether the loop has left a gradient other than zeros in any parameter."""
-        return any(each.to_dense().any() for each in map(_GRADIENT, self._parameters) if each is not None)
+        return any(local_part(each).to_dense().any() for each in map(_GRADIENT, self._parameters) if each is not None)
 
     def has_late_ones(self) -> bool:
         """Whether it has left any since `check`, other than those of an evaluation after `model.eval()`."""
@@ -153,7 +154,7 @@ class Gradients:
 
     def _is_cleared(self, edited: int) -> bool:
         gradient = self._parameters[edited].grad
-        return gradient is None or not gradient.to_dense().any()
+        return gradient is None or not local_part(gradient).to_dense().any()
 
     def _is_unjudged(self, edited: int) -> bool:
         """The next attempt will have a checksum to judge the edit by."""

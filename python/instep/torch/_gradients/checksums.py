@@ -7,6 +7,7 @@ from typing import NamedTuple
 import torch
 
 from ... import _native
+from ..._arrays.view import local_part
 
 Checksum = tuple[float, int] | torch.Tensor
 """That of the native hooks, or of `of_any`."""
@@ -19,7 +20,7 @@ class Reading(NamedTuple):
 
 def of_any(gradient: torch.Tensor) -> torch.Tensor:
     """Its norm, which scaling, clamping and masking change, and its sum, which shows a new sign. It doesn't wait."""
-    values = gradient.detach().to_dense()
+    values = local_part(gradient).detach().to_dense()
     dtype = torch.promote_types(values.dtype, torch.float32)
     return torch.stack([torch.linalg.vector_norm(values, dtype=dtype), values.sum(dtype=dtype)])
 
@@ -41,5 +42,7 @@ def then_and_now(checksum: Checksum, gradient: torch.Tensor) -> tuple[Reading, R
     """An earlier checksum, and one of the same kind of the gradient as it is."""
     if isinstance(checksum, torch.Tensor):
         return Reading(*checksum.tolist()), Reading(*of_any(gradient).tolist())
-    now = _native.checksum_of_gradient(gradient.detach().to_dense().cpu().contiguous().as_subclass(torch.Tensor))
+    now = _native.checksum_of_gradient(
+        local_part(gradient).detach().to_dense().cpu().contiguous().as_subclass(torch.Tensor)
+    )
     return Reading(*checksum), Reading(*now or (0, 0))

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 import torch
 
+from ..._arrays.view import local_part
 from ..._step import Step
 from .._program.optimizers import check_is_real
 from .._program.wire import GRADIENT, USED, gradient_type
@@ -67,7 +68,7 @@ class SentGradients(Gradients):
         dtype, tensor = self._wire_dtype or gradient_type(parameter), parameter.grad
         if tensor is None or not _counts(step):
             tensor = torch.zeros(parameter.shape, dtype=dtype, device="cpu")
-        self._sender.send(step, GRADIENT + name, tensor.detach().to_dense(), "sample_mean", dtype)
+        self._sender.send(step, GRADIENT + name, local_part(tensor).detach().to_dense(), "sample_mean", dtype)
 
 
 def _counts(step: Step) -> bool:

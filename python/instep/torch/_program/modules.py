@@ -6,6 +6,7 @@ from typing import Any
 
 import torch
 
+from ..._arrays.view import is_distributed
 from ..._native import Watch, hash_of_layouts, version_of_dicts
 
 
@@ -81,7 +82,11 @@ class Detached:
     def of(self, state: dict[str, Any]) -> dict[str, Any]:
         layouts = hash_of_layouts(dict.values(state))
         if layouts is None or layouts != hash_of_layouts(dict.values(self._state)) or list(state) != list(self._state):
-            detached = {name: value.detach() for name, value in state.items() if isinstance(value, torch.Tensor)}
+            # A `DTensor` is only ever read and written through its local part, which autograd doesn't know.
+            tensors = {
+                name: it for name, it in state.items() if isinstance(it, torch.Tensor) and not is_distributed(it)
+            }
+            detached = {name: tensor.detach() for name, tensor in tensors.items()}
             self._state = updated(state, detached)
         return _copied(self._state)
 

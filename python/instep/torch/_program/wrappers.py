@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 import torch
 
+from ..._arrays.view import local_part
 from ..._errors import UsageError, changed_state
 from .optimizers import inner_optimizers, parameters_of
 
@@ -96,7 +97,7 @@ class Wrapper:
             )
 
     def has_gradients(self) -> bool:
-        return any(each.grad is not None and each.grad.any() for each in parameters_of(self._optimizer))
+        return any(each.grad is not None and local_part(each.grad).any() for each in parameters_of(self._optimizer))
 
     def skipping_error(self, step: int) -> UsageError:
         return changed_state(

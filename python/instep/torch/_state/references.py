@@ -12,6 +12,7 @@ import numpy as np
 import torch
 
 from ..._arrays.tensors import Layout
+from ..._arrays.view import local_part
 from ..._checks.objects import attributes_of, dict_of, set_attributes
 from ..._errors import StateMismatch
 from .._program.plain import original_of
@@ -103,7 +104,9 @@ def _is_equal(one: Any, other: Any, depth: int = 4 * _DEPTH) -> bool:
     if one is other or type(one) is not type(other) or not depth:
         return one is other
     if isinstance(one, _ARRAYS):
-        return _form(one) is not None and _form(one) == _form(other) and bool((one == other).all())
+        return (
+            _form(one) is not None and _form(one) == _form(other) and bool((local_part(one) == local_part(other)).all())
+        )
     if not isinstance(one, _CONTAINERS):
         return isinstance(one, int | float | str | bytes | np.generic) and repr(one) == repr(other)
     items, others = _items(one), _items(other)

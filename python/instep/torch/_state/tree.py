@@ -17,6 +17,7 @@ import torch
 from torch.optim.lr_scheduler import LRScheduler
 
 from ..._arrays.tensors import adopt_layouts
+from ..._arrays.view import is_distributed
 from ..._checks.local import Local
 from ..._errors import StateMismatch
 from ..._replica import Stateful, Update
@@ -277,7 +278,7 @@ class State:
 
 
 def _may_be_a_rate(value: object) -> bool:
-    return isinstance(value, torch.Tensor) and value.numel() == 1
+    return isinstance(value, torch.Tensor) and value.numel() == 1 and not is_distributed(value)
 
 
 def _has_settings(path: str, holder: object, schedulers: Sequence[str]) -> bool:
