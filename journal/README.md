@@ -84,6 +84,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Tests that ask for no pace](tests-without-a-pace.md)
 - [A host with a thin line](thin-lines.md)
 - [A thousand hosts](thousand-hosts.md)
+- [Token files in a bucket](token-files.md)
 - [A state on an accelerator](torch-accelerator.md)
 - [The PyTorch adapter](torch-adapter.md)
 - [The closed state in the PyTorch adapter](torch-closed-state.md)

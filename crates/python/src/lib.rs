@@ -3,6 +3,7 @@
 //! Only what must be fast or must touch memory is here. The API that users type is in `python/instep`.
 
 mod array;
+mod bucket;
 mod error;
 mod evaluation;
 mod flatten;
@@ -75,6 +76,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(tensors::fill_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(hooks::checksum_of_gradient, module)?)?;
     module.add_function(wrap_pyfunction!(watch::version_of_dicts, module)?)?;
+    module.add_class::<bucket::Bucket>()?;
     module.add_class::<hooks::Hooks>()?;
     module.add_class::<watch::Watch>()?;
     module.add_class::<job::Job>()?;

@@ -16,7 +16,7 @@ mod store;
 pub use disk::Disk;
 pub use error::{Error, Result};
 pub use ledger::{Appended, ChunkReference, EtcdArgs, Ledger, Page, UptimeLease};
-pub use store::{NewestRecord, Store};
+pub use store::{Inputs, NewestRecord, Store};
 
 /// Locks state that every holder leaves whole at each point where it could panic.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -84,10 +84,12 @@ class Shards:
         begins_at: int | None = None,
         _content: int = 0,
         _shards_before_joining: int = 0,
+        _opens_cheaply: bool = False,
     ) -> None:
         self._lengths = np.array([whole_number("a shard's length", length) for length in lengths], np.int64)
         self._size = whole_number("the number of items", int(self._lengths.sum()), 1)
         self._read = read
+        self._longest_skip = 0 if _opens_cheaply else _LONGEST_SKIP
         sizes = Sizes(whole_number("global_batch", global_batch, 1), whole_number("micro_batch", micro_batch, 1))
         self._seed = whole_number("seed", seed) if shuffle else None
         self._window = whole_number("window", window, 1) if shuffle else 1
@@ -191,7 +193,7 @@ class Shards:
         if (
             reader is None
             or reader.shard != shard
-            or not 0 <= start - reader.start <= self._window + _LONGEST_SKIP
+            or not 0 <= start - reader.start <= self._window + self._longest_skip
             or (start == reader.start and reader.window[index - start] is NO_SPARE)
         ):
             oldest = position - _IDLE_STEPS * sizes.global_batch

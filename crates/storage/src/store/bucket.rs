@@ -80,7 +80,7 @@ impl Bucket {
     }
 
     /// Sends a request, and sends it again if its refusal named another region.
-    async fn call<T, F>(&self, request: impl Fn(Arc<Client>) -> F) -> Answer<T>
+    pub(super) async fn call<T, F>(&self, request: impl Fn(Arc<Client>) -> F) -> Answer<T>
     where
         F: Future<Output = object_store::Result<T>>,
     {

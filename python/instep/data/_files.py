@@ -1,0 +1,106 @@
+"""Finds files on a disk or in a bucket, and reads ranges of them."""
+
+import fnmatch
+import glob
+import itertools
+import os
+import re
+from collections.abc import Iterable, Sequence
+from pathlib import Path, PurePosixPath
+from typing import NamedTuple
+from urllib.parse import unquote
+
+from .._errors import UsageError
+from .._native import Bucket
+
+File = str | os.PathLike[str]
+
+_URL = re.compile(r"(?P<scheme>\w+)://(?P<bucket>[^/?]*)/?(?P<path>[^?]*)(?P<options>.*)", re.DOTALL)
+_MOST_LISTINGS = 4
+"""With more URLs of one folder, that folder is listed once, and not once for each."""
+_buckets: dict[tuple[int, str], Bucket] = {}
+"""By process. A forked process shares its parent's connections, and must not use or close them."""
+
+
+class Found(NamedTuple):
+    path: PurePosixPath
+    bucket: str
+    """Its URL, with any options. It is empty for a file on a disk."""
+    size: int
+
+    def __str__(self) -> str:
+        """Without the options, which may have keys."""
+        return f"{self.bucket.partition('?')[0]}/{self.path}" if self.bucket else str(self.path)
+
+
+def find(files: File | Iterable[File]) -> list[Found]:
+    """Takes paths and URLs, which may be patterns. The order is that of the paths, wherever the files are."""
+    found: list[Found] = []
+    patterns: dict[tuple[str, str], list[str]] = {}
+    for each in [files] if isinstance(files, str | os.PathLike) else files:
+        file = os.fspath(each)
+        if not (url := _URL.fullmatch(file)):
+            found += _on_disk(file)
+        elif url["scheme"] == "file":
+            found += _on_disk(unquote(file.removeprefix("file://")))
+        else:
+            bucket, pattern = f"{url['scheme']}://{url['bucket']}{url['options']}", unquote(url["path"])
+            patterns.setdefault((bucket, _literal_start(pattern).rpartition("/")[0]), []).append(pattern)
+    for (bucket, _), in_folder in patterns.items():
+        for together in [in_folder] if len(in_folder) > _MOST_LISTINGS else ([each] for each in in_folder):
+            found += _in_bucket(bucket, together)
+    return sorted(found)
+
+
+def _on_disk(file: str) -> list[Found]:
+    paths = [file] if os.path.exists(file) else [it for it in glob.glob(file, recursive=True) if os.path.isfile(it)]
+    return [Found(PurePosixPath(path), "", os.path.getsize(path)) for path in paths or [file]]
+
+
+def _in_bucket(bucket: str, patterns: list[str]) -> Iterable[Found]:
+    prefix = os.path.commonprefix(list(map(_literal_start, patterns)))  # noqa: RUF071 (a prefix needn't be a folder)
+    sizes = dict(_open(bucket).list(prefix))
+    for pattern in patterns:
+        parts = pattern.split("/")
+        keys = [pattern] if pattern in sizes else [key for key in sizes if _matches(key.split("/"), parts)]
+        if not keys:
+            raise UsageError(
+                f"no file matches {Found(PurePosixPath(pattern), bucket, 0)}\n"
+                "hint: name the files, or give a pattern such as s3://bucket/folder/*.npy"
+            )
+        yield from (Found(PurePosixPath(key), bucket, sizes[key]) for key in keys)
+
+
+def _literal_start(pattern: str) -> str:
+    return re.split(r"[*?\[]", pattern, maxsplit=1)[0]
+
+
+def _matches(names: list[str], patterns: list[str]) -> bool:
+    """As `glob` does, so that a copy of the files on a disk gives the same data set."""
+    if not names or not patterns:
+        return names == patterns
+    if names[0].startswith(".") and not patterns[0].startswith("."):
+        return patterns[0] == "**" and _matches(names, patterns[1:])
+    if patterns[0] == "**":
+        return _matches(names, patterns[1:] or ["*"]) or _matches(names[1:], patterns)
+    return fnmatch.fnmatchcase(names[0], patterns[0]) and _matches(names[1:], patterns[1:])
+
+
+def _open(bucket: str) -> Bucket:
+    if (key := (os.getpid(), bucket)) not in _buckets:
+        return _buckets.setdefault(key, Bucket(bucket))
+    return _buckets[key]
+
+
+def read(ranges: Sequence[tuple[Found, int, int]]) -> list[bytes]:
+    """Each is a file, a start and an end. An answer is short if the file ends earlier."""
+    answers: list[bytes] = []
+    for bucket, group in itertools.groupby(ranges, lambda each: each[0].bucket):
+        cut = [(str(file.path), min(start, file.size), min(end, file.size)) for file, start, end in group]
+        answers += _open(bucket).read(cut) if bucket else itertools.starmap(_read_on_disk, cut)
+    return answers
+
+
+def _read_on_disk(path: str, start: int, end: int) -> bytes:
+    with Path(path).open("rb", buffering=0) as file:
+        return os.pread(file.fileno(), end - start, start)
