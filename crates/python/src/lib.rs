@@ -3,6 +3,7 @@
 //! Only what must be fast or must touch memory is here. The API that users type is in `python/instep`.
 
 mod array;
+mod bucket;
 mod error;
 mod evaluation;
 mod flatten;
@@ -79,6 +80,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(group::group, module)?)?;
     module.add_function(wrap_pyfunction!(group::place_in_group, module)?)?;
     module.add_class::<group::Group>()?;
+    module.add_class::<bucket::Bucket>()?;
     module.add_class::<hooks::Hooks>()?;
     module.add_class::<watch::Watch>()?;
     module.add_class::<job::Job>()?;
