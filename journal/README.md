@@ -48,6 +48,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [No commit waits for a listing of the kept steps](long-listings.md)
 - [The manual](manual.md)
 - [Whom a mismatch hurts](mismatch.md)
+- [Mixing data sets](mixing-data.md)
 - [Model checking, and an independent review](model-checking.md)
 - [What the leader is told, and how it proves a mismatch](negotiation.md)
 - [Gradients that are not finite](non-finite.md)

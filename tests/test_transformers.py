@@ -178,6 +178,34 @@ def test_sharded_data_is_used_once_in_each_epoch_through_a_restart(cluster):
     assert sorted(items[:20]) == sorted(items[20:]) == list(range(20)) and items[:20] != items[20:]
 
 
+def test_a_mix_goes_on_over_epochs_and_through_a_restart(cluster):
+    def make():
+        sets = [Shards([7], lambda _, start: range(start, 7)), Shards([13], lambda _, start: range(7 + start, 20))]
+        return instep.data.mix(sets, {0: [1, 1], 26: [1, 3]})
+
+    def collate(items):
+        trained.extend(items)
+        return transformers.default_data_collator([rows[item] for item in items])
+
+    def run():
+        class Kill(transformers.TrainerCallback):
+            def on_step_end(self, args, state, control, **_):
+                if state.global_step == 4 and first_to("kill"):
+                    trainer.job.flush()
+                    raise Killed
+
+        settings = {"num_train_epochs": 2, "eval_strategy": "no", "remove_unused_columns": False}
+        options = {"train_dataset": make(), "data_collator": collate, "callbacks": [Kill]}
+        trainer = make_trainer(instep.transformers.Trainer, cluster.dir / "ours", settings, **options)
+        return trainer.train().global_step
+
+    rows, trained = texts(20, 0), []
+    assert run_here(cluster, run, env=ALONE) is None
+    del trained[28:]
+    assert run_here(cluster, run, env=ALONE) == 6
+    assert trained == list(map(make().__getitem__, range(40)))
+
+
 def test_logs_that_are_too_long_for_one_step_outlive_a_restart(cluster):
     class Verbose(transformers.TrainerCallback):
         def on_log(self, args, state, control, **_):

@@ -36,6 +36,21 @@ class Key(NamedTuple):
         return Sizes(self.global_batch, self.micro_batch)
 
 
+class MixStage(NamedTuple):
+    """The positions for which a mix has one list of weights."""
+
+    identity: int
+    """A digest of all that decides its items, which includes the earlier stages."""
+    start: int
+    end: int
+    only_set: int
+    """The identity of a set that gives all items from position 0 on, as it would without a mix, or 0."""
+
+
+MIX_SIZES = Sizes(0, 0)
+"""They mark the key and the order of a `MixStage`."""
+ENDLESS = 2**62
+
 _ROW = np.dtype(
     [
         ("key", np.int64, len(Key._fields)),
@@ -50,6 +65,11 @@ _ROW = np.dtype(
         # Under 0.2.0 either of these gave other items.
         ("has_numpy_positions", np.int64),
         ("shards_before_joining", np.int64),
+        # Only a `MixStage` has these two.
+        ("stage_end", np.int64),
+        ("only_set", np.int64),
+        # Whether it is a stage of a mix that any step of this worker has read.
+        ("is_dealing", np.int64),
     ]
 )
 _HEADER = np.dtype([("steps", np.int64), ("is_in_a_step", np.int64), ("version", np.int64)])
@@ -157,7 +177,7 @@ def begin_job() -> Board:
     _board.publish(DataOrders())
     _board.header["steps"], _board.header["is_in_a_step"] = 1, 0
     rows = _board.rows()
-    for name in "made_in", "end_in_a_step", "passes", "has_numpy_positions", "shards_before_joining":
+    for name in "made_in", "end_in_a_step", "passes", "has_numpy_positions", "shards_before_joining", "is_dealing":
         rows[name] = 0
     for entry in list(_entries):
         entry.note_made()
@@ -209,3 +229,27 @@ class Entry:
             order = orders.find(self.key.identity, sizes := self.key.sizes)
             self._stages = orders, (Stage(0, sizes),) if order is None else order.stages_with(sizes)
         return self._stages[1]
+
+
+class MixStageEntry(Entry):
+    def __init__(self, stage: MixStage) -> None:
+        self._stage = stage
+        super().__init__(Key(stage.identity, 1, stage.start, *MIX_SIZES))
+        self.note_made()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return MixStageEntry, (self._stage,)
+
+    def note_made(self) -> None:
+        super().note_made()
+        row = self._row()
+        row["stage_end"], row["only_set"] = self._stage.end, self._stage.only_set
+
+    def is_first_read_in_a_step(self) -> bool:
+        """Another mix may share this stage, and end it elsewhere."""
+        row = self._row()
+        return bool(_board.header["is_in_a_step"] and not (row["is_dealing"] and row["stage_end"] == self._stage.end))
+
+    def note_dealing(self) -> None:
+        self.note_made()
+        self._row()["is_dealing"] = 1

@@ -12,6 +12,8 @@
 | another than a second member, and neither has made the other's | `StateMismatch`. |
 | one of several that the job tells apart only by their batch sizes, which have changed | `StateMismatch`. |
 | two that share an order, and begin a pass with different sizes | `StateMismatch`. |
+
+`mixes.py` has the rules for the weights of a mix.
 """
 
 import collections
@@ -27,6 +29,7 @@ from .._errors import MismatchError, Refused, StateMismatch
 from .._state.data_orders import DataOrder, DataOrders, Sizes
 from .._state.structure import Structure
 from .board import Key, begin_job
+from .mixes import Stages
 from .reports import FURTHER, FURTHER_COUNT, MOST_NEW, NAME, ONLY_MADE, New, Report, from_rows, to_further
 
 _HARM = "so some items would be trained twice and others never"
@@ -57,7 +60,7 @@ class DataWatch:
         self._has_had_a_step = False
         self._has_resumed = False
         self._step: object = None
-        self._first_positions: list[int] = []
+        self._samples: list[int] = []
         self.has_new_sampler = False
         """Whether one takes over from the job's in this step, which shows that other data are meant."""
         self._reports = False
@@ -75,7 +78,7 @@ class DataWatch:
         self._reports |= bool(self.board.rows()["made_in"].any())
 
     def begin_step(self, step: object, number: int, samples: list[int]) -> None:
-        self._number, self._first_positions, self.has_new_sampler = number, samples[:1], False
+        self._number, self._samples, self.has_new_sampler = number, samples, False
         self.board.publish(self._structure.data)
         header, self._step = self.board.header, step
         if not self._has_had_a_step:
@@ -108,7 +111,7 @@ class DataWatch:
             self._structure,
             rows,
             self._matches,
-            self._first_positions,
+            self._samples,
             has_new_sampler=self.has_new_sampler,
             is_older_job=self._has_resumed and not orders.all,
             gathers=self._gathers_in == self._number,
@@ -149,8 +152,12 @@ class OwnReport:
         self._needed: dict[Key, int] = {}
         """The sets that must enter with this step, and their passes."""
         self._handles: dict[str, int] = {}
+        self._stages = Stages(rows, self._orders)
+        self._stages.note_samples(samples)
         if samples:
-            self._report.set_first_position(min(samples))
+            self._report.set_first_position(samples[0])
+            if conflict := self._stages.conflict():
+                _refuse(conflict)
         for each in ((rows["end_in_a_step"] > 0) | (rows["passes"] > matches.passes)).nonzero()[0].tolist():
             self._note(rows[each], int(matches.indexes[each]))
         if self._new:
@@ -243,6 +250,8 @@ class OwnReport:
             )
 
     def _check(self, result: Report) -> None:
+        if conflict := self._stages.conflict(result):
+            _refuse(conflict)
         identities = {key.identity for key in self._made}
         lacking = [order for order in self._orders.all if order.is_in_use and order.identity not in identities]
         unfinished = [order for order in lacking if not result.is_finished(order)]

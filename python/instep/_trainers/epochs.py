@@ -11,7 +11,7 @@ from torch.utils.data import BatchSampler, DistributedSampler, RandomSampler, Se
 
 from .._errors import StateMismatch, unsupported
 from .._native import note_wrong_arguments
-from ..data import Shards
+from ..data import Mix, Shards
 from ..data._shards import InOrder
 from ..torch._sampling.turns import EpochOrder, SamplerArguments
 from .draws import FIRST_PIECE, Draws, digest_of, fingerprint_of
@@ -42,7 +42,7 @@ class Epochs:
         is_stock = type(loader.batch_sampler) is BatchSampler
         self._sampler: Any = loader.batch_sampler.sampler if is_stock else None
         """`None` under a batch sampler of the program's own."""
-        self._shards = loader.dataset if isinstance(loader.dataset, Shards) else None
+        self._shards = loader.dataset if isinstance(loader.dataset, Shards | Mix) else None
         if self._shards is not None and self._shards.begins_at:
             raise unsupported("a data set with begins_at under a trainer", "other data take a new job")
         self.samples = min(len(loader.batch_sampler.sampler), self._most) if is_stock else self._most

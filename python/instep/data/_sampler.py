@@ -1,4 +1,4 @@
-"""A `Sampler` for data that has an order of its own."""
+"""Samplers for data that has an order of its own."""
 
 from typing import TYPE_CHECKING
 
@@ -14,6 +14,7 @@ _REMEDY = (
     "To change the data on purpose, pass begins_at={position} to the new data set, in this run and all later ones. If "
     "only the batch sizes have changed, take one step with the old ones first"
 )
+_SEED_OF_MIXES = int.from_bytes(b"mix", "little")
 
 
 class ShardsSampler(Sampler):
@@ -34,3 +35,13 @@ class ShardsSampler(Sampler):
         if self._has_own_beginning:
             return int(position) - self._place(position).missed
         return self._own_position(position)
+
+
+class MixSampler(Sampler):
+    """A mix takes the job's own positions, and its stages are compared when it is read. So all have equal arguments."""
+
+    def __init__(self, job: Job, begins_at: Beginning) -> None:
+        self._join(job, Claim(lambda: SamplerArguments(1, _SEED_OF_MIXES, True), begins_at, 0))
+
+    def index(self, position: int) -> int:
+        return int(position)

@@ -99,8 +99,9 @@ class Shards:
         self.content = _content
         """Stands for which shard has which items, or is 0 if that is not known. It is compared like the order."""
         self._fingerprints: dict[Sizes, int] = {}
-        identity = self._digest((self._seed, self._window, self.begins_at, self.content), 7)
-        key = Key(identity, self._size, -1 if self.begins_at is None else self.begins_at, *sizes)
+        self.identity = self._digest((self._seed, self._window, self.begins_at, self.content), 7)
+        """Stands for all that decides the order, except the batch sizes."""
+        key = Key(self.identity, self._size, -1 if self.begins_at is None else self.begins_at, *sizes)
         self._entry = Entry(key, _shards_before_joining)
         self._entry.note_made()
         self._readers: dict[int, dict[int, _Reader]] = {}
