@@ -3,16 +3,17 @@
 use std::io;
 use std::ops::Range;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::atomic::Ordering::{Acquire, Release, SeqCst};
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::time::{ClockId, clock_gettime};
 
 use super::MOST_PROCESSES;
 use crate::shm::Mapping;
 
+/// Some tens of microseconds.
+const SPINS: u32 = 1000;
 const LOG: Range<u64> = 4096..1 << 30;
 /// For a state that the head gives the others from its own memory.
 pub const SPARE: Range<u64> = LOG.end..1 << 40;
@@ -23,6 +24,7 @@ pub struct Flags {
     pub is_head_present: AtomicBool,
     /// Some process has had a notice.
     pub has_notice: AtomicBool,
+    is_log_locked: AtomicBool,
     log_bytes: AtomicU64,
     /// When each process's excuse ends, in nanoseconds of the monotonic clock.
     excuses: [AtomicU64; MOST_PROCESSES],
@@ -74,10 +76,19 @@ impl Board {
         self.flags().log_bytes.store(0, Release);
     }
 
-    /// Waits until no other process has the log. The kernel frees the lock of one that dies.
-    pub fn lock_log(&self) -> io::Result<Log<'_>> {
-        rustix::io::retry_on_intr(|| fcntl_lock(self.file(), FlockOperation::LockExclusive))?;
-        Ok(Log(self))
+    /// Waits until no other process has the log. That takes a microsecond unless the holder has lost its core, is paused
+    /// or has died, and `rest` is called while it takes longer. See journal/group-runtime.md.
+    pub fn lock_log<E>(&self, mut rest: impl FnMut() -> Result<(), E>) -> Result<Log<'_>, E> {
+        let lock = &self.flags().is_log_locked;
+        loop {
+            for _ in 0..SPINS {
+                if !lock.load(Relaxed) && !lock.swap(true, Acquire) {
+                    return Ok(Log(self));
+                }
+                std::hint::spin_loop();
+            }
+            rest()?;
+        }
     }
 }
 
@@ -85,7 +96,7 @@ fn now() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
 }
 
-/// The right to read and extend the log. A process must take it on one thread at a time.
+/// The right to read and extend the log.
 pub struct Log<'a>(&'a Board);
 
 impl Log<'_> {
@@ -105,7 +116,6 @@ impl Log<'_> {
 
 impl Drop for Log<'_> {
     fn drop(&mut self) {
-        // It fails only for a bad descriptor.
-        fcntl_lock(self.0.file(), FlockOperation::Unlock).ok();
+        self.0.flags().is_log_locked.store(false, Release);
     }
 }

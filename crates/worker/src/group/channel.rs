@@ -361,8 +361,13 @@ impl Group {
         self.breakage().unwrap_or(Error::System(why))
     }
 
+    /// Sleeps this long, and fails at once if a peer hangs up. Any thread may call it.
+    pub(super) fn watch_peers(&self, time: Duration) -> Result<(), Error> {
+        sockets::with_event(&self.peers, PollFlags::RDHUP, time).first().map_or(Ok(()), |peer| Err(self.lose(*peer)))
+    }
+
     /// `peer` is an index into the peers.
-    pub(super) fn lose(&self, peer: usize) -> Error {
+    fn lose(&self, peer: usize) -> Error {
         let lost = if self.process() == 0 { format!("process {}", peer + 1) } else { "another process".into() };
         self.break_up(format!("{lost} of this worker has failed or ended, so the worker can't go on"))
     }

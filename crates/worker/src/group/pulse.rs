@@ -8,9 +8,8 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use instep_protocol::local::ToAgent;
-use rustix::event::PollFlags;
 
-use super::{Group, sockets};
+use super::Group;
 use crate::link::{BEAT, Voice};
 use crate::shm::Arena;
 use crate::status::StatusPage;
@@ -32,8 +31,7 @@ impl Pulse {
     pub fn of_head(group: &'static Group, voice: Arc<Voice>, status: Arc<StatusPage>) -> Result<Self, Error> {
         let mut end_of_excuses = group.board.end_of_excuses();
         Self::start(move || {
-            if let Some(&peer) = sockets::with_event(&group.peers, PollFlags::RDHUP, BEAT).first() {
-                group.lose(peer);
+            if group.watch_peers(BEAT).is_err() {
                 voice.close();
                 return false;
             }

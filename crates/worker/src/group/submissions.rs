@@ -1,6 +1,7 @@
 //! One process's part in its group's step. The last process to submit a tensor hands it to the agent, with no meeting.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use instep_protocol::encode;
 use instep_protocol::local::ARENA_TENSORS;
@@ -17,6 +18,9 @@ use super::table::{Declaration, Entry, Record, Table};
 use crate::shm::{Arena, copy_past_cache};
 use crate::step::{fractional_weight_error, too_many_tensors_error};
 use crate::{Error, Op, Rank};
+
+/// How long a process sleeps before it tries again for a lock whose holder is not running.
+const REST: Duration = Duration::from_micros(200);
 
 pub struct Submissions {
     group: &'static Group,
@@ -50,8 +54,7 @@ impl Submissions {
 
     /// Brings the table up to date, and keeps the other processes from changing it.
     pub fn lock(&mut self) -> Result<Log<'static>, Error> {
-        let log = self.group.board.lock_log();
-        let log = log.map_err(|error| Error::System(format!("can't lock this worker's table of tensors: {error}")))?;
+        let log = self.group.board.lock_log(|| self.group.watch_peers(REST))?;
         self.catch_up(&log)?;
         Ok(log)
     }
