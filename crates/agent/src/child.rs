@@ -179,9 +179,7 @@ impl Child {
     /// Once a process of a group has ended, and the others can't go on without it.
     pub fn kill_rest_of_group(&mut self) {
         let now = Instant::now();
-        if self.workers.iter().any(|worker| !worker.has_exited && worker.status.phase() != LoopPhase::Elsewhere) {
-            self.processes.note_in_step(now);
-        }
+        self.processes.check_loops(|process| self.workers.iter().any(|it| it.status.is_in_loop(process)), now);
         if self.processes.deadline.take_if(|deadline| *deadline <= now).is_some() {
             self.kill();
             self.workers

@@ -61,9 +61,9 @@ impl Processes {
         }
     }
 
-    /// The group is in a step. If a process has exited, even with 0, the others may wait for it in a collective.
-    pub fn note_in_step(&mut self, now: Instant) {
-        if self.has_one_succeeded {
+    /// If a process has exited, even with 0, one that is still in the loop may wait for it in a collective for good.
+    pub fn check_loops(&mut self, is_in_loop: impl Fn(u32) -> bool, now: Instant) {
+        if self.has_one_succeeded && self.running.keys().copied().any(is_in_loop) {
             self.end_by(now + LAST_WORDS);
         }
     }
@@ -117,10 +117,12 @@ mod tests {
     fn a_script_that_dies_of_the_notice_leaves_the_others_alone() {
         let (now, mut processes) = (Instant::now(), group());
         processes.handle_exit(1, code(143), true, now);
-        processes.note_in_step(now);
+        processes.check_loops(|_| true, now);
         assert_eq!(processes.deadline, None);
         processes.handle_exit(0, code(0), true, now);
-        processes.note_in_step(now);
+        processes.check_loops(|process| process != 2, now);
+        assert_eq!(processes.deadline, None);
+        processes.check_loops(|_| true, now);
         assert_eq!(processes.deadline, Some(now + LAST_WORDS));
     }
 }

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -23,7 +23,8 @@ const REPLAYING: u64 = 3;
 /// The page of this process's latest `join`, and the process that made that call. A forked child leaves it alone.
 static LATEST: Mutex<Option<Arc<StatusPage>>> = Mutex::new(None);
 static OWNER: AtomicU32 = AtomicU32::new(0);
-static IS_FOLLOWER: AtomicBool = AtomicBool::new(false);
+/// This process's number in its group.
+static PROCESS: AtomicUsize = AtomicUsize::new(0);
 
 /// Where a worker is in its loop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,6 +55,8 @@ struct Fields {
     was_preempted: AtomicU64,
     /// One more than the exit code, or zero if there is none.
     exit_code: AtomicU64,
+    /// In a group, a bit for each process that is in the loop.
+    in_loop: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -73,8 +76,8 @@ impl StatusPage {
     }
 
     /// A group has one page. Any process may note a mistake in it, but its phase and its exit code are the head's.
-    pub(crate) fn open_in_follower(file: OwnedFd) -> io::Result<()> {
-        IS_FOLLOWER.store(true, SeqCst);
+    pub(crate) fn open_in_follower(file: OwnedFd, process: usize) -> io::Result<()> {
+        PROCESS.store(process, SeqCst);
         Self::map(file).map(drop)
     }
 
@@ -160,6 +163,15 @@ impl StatusPage {
         self.fields().was_preempted.load(SeqCst) != 0
     }
 
+    /// Whether this process of a group is in the loop, where it may be waiting for the others in a collective.
+    pub fn is_in_loop(&self, process: u32) -> bool {
+        self.fields().in_loop.load(SeqCst) >> process & 1 == 1
+    }
+
+    pub(crate) fn set_all_in_loop(&self, are_in_loop: bool) {
+        self.fields().in_loop.store(if are_in_loop { u64::MAX } else { 0 }, SeqCst);
+    }
+
     /// `None` while the loop runs.
     pub(crate) fn set_ending(&self, ending: Option<Ending>) {
         self.fields().has_finished_loop.store((ending == Some(Ending::Finished)).into(), SeqCst);
@@ -234,9 +246,13 @@ pub fn note_wrong_apply() {
 
 /// To be called when the program breaks out of its loop, so that long work after that is not taken for a hang.
 pub fn note_loop_left() {
-    if !IS_FOLLOWER.load(SeqCst) {
-        with_latest(|page| page.set_phase(LoopPhase::Elsewhere));
-    }
+    let process = PROCESS.load(SeqCst);
+    with_latest(|page| {
+        page.fields().in_loop.fetch_and(!(1 << process), SeqCst);
+        if process == 0 {
+            page.set_phase(LoopPhase::Elsewhere);
+        }
+    });
 }
 
 fn with_latest(write: impl FnOnce(&StatusPage)) {

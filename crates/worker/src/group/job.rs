@@ -238,7 +238,9 @@ impl<R: Replica> GroupJob<R> {
             Call::NextStep(until) => {
                 let leases = payloads.iter().map(|payload| decoded(payload)).collect::<Result<Vec<Vec<_>>, _>>()?;
                 self.step = None;
+                job.process.link.status.set_all_in_loop(true);
                 let offer = job.next_step(until)?;
+                job.process.link.status.set_all_in_loop(offer.is_some());
                 self.group.board.clear_log();
                 encode::<Option<NewStep>>(&offer.map(|offer| (offer.number, offer.samples, leases.concat())))
             }
@@ -258,7 +260,10 @@ impl<R: Replica> GroupJob<R> {
                 Vec::new()
             }
             Call::ContinueEvaluation => encode(&job.continue_evaluation(self.sums.take())?),
-            Call::Leave => encode(&job.leave()?),
+            Call::Leave => {
+                job.process.link.status.set_all_in_loop(false);
+                encode(&job.leave()?)
+            }
         })
     }
 

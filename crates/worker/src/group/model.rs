@@ -188,7 +188,7 @@ impl Model for Group {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("nobody speaks out of turn", |_, state: &State| !state.is_out_of_turn),
-            Property::always("the group never waits for itself", |group: &Self, state| {
+            Property::always("the group never waits for itself", |group: &Self, state: &State| {
                 let mut actions = Vec::new();
                 group.actions(state, &mut actions);
                 actions.iter().any(|action| !matches!(action, Action::Die(_)))
@@ -206,13 +206,13 @@ impl Model for Group {
             }),
             Property::always(
                 "a step counts only if all have ended it, and none has aborted it",
-                |group: &Self, state| {
+                |group: &Self, state: &State| {
                     let Some((Call::Advance | Call::Commit, deeds, released)) = state.serving() else { return true };
                     let is_sound = |(_, word): &(usize, Word)| !word.deeds().has_aborted;
                     deeds.has_aborted || (released.len() == group.processes && released.iter().all(is_sound))
                 },
             ),
-            Property::always("only all together leave a step", |group: &Self, state| {
+            Property::always("only all together leave a step", |group: &Self, state: &State| {
                 let is_for_some = |call: &Call| matches!(call, Call::Wait(_) | Call::Advance | Call::Commit);
                 state.serving().is_none_or(|(call, _, released)| is_for_some(call) || released.len() == group.processes)
             }),
