@@ -350,6 +350,15 @@ def test_three_machines_resume_from_an_external_store(tmp_path):
     assert drill.report["resume_s"] is not None and drill.report["store"] is None
 
 
+@finishing_both_ways
+def test_single_processes_of_groups_are_hit(tmp_path, finish):
+    hits = ["kill", "pause", "kill", "notice", "vanish", "kill", "stall", "pause"]
+    faults = [fault(do, "worker", 0.5 + turn, 1.5) for turn, do in enumerate(hits)]
+    faults += [fault("mismatch", "worker", 9, how="shape"), fault("kill", "host", 10, 1)]
+    drill = Drill(tmp_path, 13, faults, hosts=4, workers_per_host=2, processes_per_worker=[4, 2, 1, 2], store=True)
+    drill.passes("--set", f"step.finish={finish}")
+
+
 def test_stand_ins_in_python(tmp_path):
     faults = [fault("pause", "worker", 0.5, 1), fault("mismatch", "worker", 2.5, how="reshape")]
     Drill(tmp_path, 4, faults, hosts=2, workers_per_host=2).passes("--stand-in", "python")

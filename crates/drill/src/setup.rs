@@ -45,6 +45,11 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     }
     let layout = Arc::new(lay_out(args, &workload)?);
     check_store(args, &workload, &layout)?;
+    if args.stand_in != StandIn::Rust && workload.fleet.has_groups() {
+        return Err(
+            "only the stand-in in Rust forms groups\nhint: leave out --stand-in, or fleet.processes_per_worker".into(),
+        );
+    }
     if args.stand_in == StandIn::Torch {
         instep_standin::check_fits_torch(&workload)?;
     }
@@ -192,6 +197,7 @@ fn commands(args: &Args, workload: &Workload) -> Result<Commands, String> {
         program,
         etcd: etcd.map_err(|error| format!("{error}\nhint: with --set fleet.coordinators=1, a drill needs none"))?,
         rejoining: false,
+        fleet: workload.fleet.clone(),
         coordinators: workload.fleet.coordinators,
         store: args.store.clone(),
         is_own_store: workload.fleet.store && args.store.is_none(),

@@ -1,6 +1,7 @@
 //! The stand-in: a worker that imitates training through the public API, and records what it sent and got back.
 
 mod control;
+mod fellows;
 mod gradient;
 mod mistake;
 mod pace;
@@ -15,8 +16,11 @@ use std::process::ExitCode;
 
 use instep_check::history::{self, Birth, Writer};
 use instep_check::recipe::Model;
+use instep_worker::group::Place;
 use instep_workload::events::now_us;
 use instep_workload::{Batch, How, Workload, clock};
+
+use crate::recorder::Recorder;
 
 pub use control::{Control, Orders};
 pub use python::check_fits_torch;
@@ -78,11 +82,14 @@ fn start(args: &Args) -> Result<(), Failure> {
     let (compute_us, finish) = ((workload.step.compute_ms * 1e3) as u64, workload.step.finish);
     let job = history::Job { model: Model::of(&workload), compute_us, batch, finish };
     let birth = Birth { label: args.label.clone(), at_us: now_us(), job };
-    let (writer, path) = Writer::create(&args.history, &birth)?;
     let control = Control::open(&args.control)?;
+    if Place::of_this_process()?.is_some_and(|place| place.process > 0) {
+        return training::train(&workload, &birth, Recorder::silent(), control);
+    }
+    let (writer, path) = Writer::create(&args.history, &birth)?;
     match &args.python {
         Some(interpreter) => Err(python::exec(interpreter, &workload, &birth, &path, args).into()),
-        None => training::train(&workload, &birth, writer, control),
+        None => training::train(&workload, &birth, Recorder::new(writer), control),
     }
 }
 

@@ -11,7 +11,7 @@ use instep_worker::Receipt;
 pub struct Recorder(Arc<Mutex<Inner>>);
 
 struct Inner {
-    writer: Writer,
+    writer: Option<Writer>,
     last_roster: Option<Roster>,
 }
 
@@ -23,7 +23,12 @@ struct Roster {
 
 impl Recorder {
     pub fn new(writer: Writer) -> Self {
-        Self(Arc::new(Mutex::new(Inner { writer, last_roster: None })))
+        Self(Arc::new(Mutex::new(Inner { writer: Some(writer), last_roster: None })))
+    }
+
+    /// For the followers of a group.
+    pub fn silent() -> Self {
+        Self(Arc::new(Mutex::new(Inner { writer: None, last_roster: None })))
     }
 
     fn inner(&self) -> MutexGuard<'_, Inner> {
@@ -35,12 +40,12 @@ impl Recorder {
     }
 
     pub fn write_at(&self, at: Instant, record: &Record) -> io::Result<()> {
-        self.inner().writer.write(at, record)
+        self.inner().writer.as_mut().map_or(Ok(()), |writer| writer.write(at, record))
     }
 
     /// For a record that may be lost with its process. It goes out with the next one that is written.
     pub fn hold(&self, record: &Record) -> io::Result<()> {
-        self.inner().writer.hold(Instant::now(), record)
+        self.inner().writer.as_mut().map_or(Ok(()), |writer| writer.hold(Instant::now(), record))
     }
 
     /// It needs nothing but the receipt, so it can be called at any time after the step.

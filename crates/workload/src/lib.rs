@@ -53,6 +53,9 @@ pub struct Fleet {
     /// Cycled over the hosts. A file may give one number.
     #[serde(deserialize_with = "parse::one_or_many")]
     pub workers_per_host: Vec<u32>,
+    /// The size of each worker's group, also cycled over the hosts. Without any, workers are plain.
+    #[serde(default, deserialize_with = "parse::one_or_many", skip_serializing_if = "Vec::is_empty")]
+    pub processes_per_worker: Vec<u32>,
     #[serde(default = "one")]
     pub coordinators: u32,
     // Puts a store, and its faults, into the drill. It is off because a job has no store by default. Turn it on to
@@ -71,6 +74,15 @@ impl Fleet {
     /// The size of the `index`th host to arrive.
     pub fn workers_on(&self, index: u32) -> u32 {
         self.workers_per_host[index as usize % self.workers_per_host.len()]
+    }
+
+    /// How many processes each worker of that host has.
+    pub fn processes_on(&self, index: u32) -> u32 {
+        self.processes_per_worker.iter().copied().cycle().nth(index as usize).unwrap_or(1)
+    }
+
+    pub fn has_groups(&self) -> bool {
+        self.processes_per_worker.iter().any(|processes| *processes > 1)
     }
 
     /// Hosts at the start.

@@ -60,6 +60,10 @@ impl Workload {
         let Self { fleet, model, step, .. } = self;
         let sizes = &fleet.workers_per_host;
         let odd_host = sizes.is_empty() || sizes.iter().any(|size| !(1..=4096).contains(size));
+        let groups = &fleet.processes_per_worker;
+        let odd_group = groups.iter().any(|size| !(1..=64).contains(size));
+        let is_uneven = |batch: u64| !odd_group && groups.iter().any(|size| !batch.is_multiple_of((*size).into()));
+        let uneven_batch = matches!(step.batch(), crate::Batch::PerWorker(batch) if is_uneven(batch));
         let two_batches = step.samples_per_worker.is_some() && step.global_batch.is_some();
         let is_bandwidth = |rates: [f64; 2]| rates == [0.0; 2] || rates.iter().all(|rate| (1e-3..=1e9).contains(rate));
         let is_delay =
@@ -70,6 +74,8 @@ impl Workload {
             (!(1..=16_000).contains(&fleet.hosts), "fleet.hosts", "must be from 1 to 16,000"),
             (!(1..=fleet.hosts).contains(&fleet.hosts_at_start()), "fleet.starting_hosts", "must be from 1 to `hosts`"),
             (odd_host, "fleet.workers_per_host", "must be from 1 to 4,096, or a list of such numbers"),
+            (odd_group, "fleet.processes_per_worker", "must be from 1 to 64, or a list of such numbers"),
+            (uneven_batch, "fleet.processes_per_worker", "must divide `step.samples_per_worker`"),
             (!(1..=15).contains(&fleet.coordinators), "fleet.coordinators", "must be from 1 to 15"),
             (fleet.store_ms.is_some() && !fleet.store, "fleet.store_ms", "it needs `fleet.store` to be true"),
             (!fleet.store_ms.is_none_or(is_delay), "fleet.store_ms", "must be [median, 99th percentile], or [0, 0]"),

@@ -1,11 +1,13 @@
 //! The command lines of a drill's processes. They are what a user would type.
 
+use std::hash::{BuildHasher, RandomState};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use instep_storage::etcd_member::{Cluster, Member};
-use instep_workload::clock;
+use instep_worker::group::{GROUP_VARIABLE, Place};
 use instep_workload::events::WORKLOAD_FILE;
+use instep_workload::{Fleet, clock};
 
 use crate::layout::Layout;
 use crate::plan::Node;
@@ -26,6 +28,7 @@ pub struct Commands {
     /// The job was under way before this drill began, so etcd members rejoin instead of founding a cluster.
     pub rejoining: bool,
     pub coordinators: u32,
+    pub fleet: Fleet,
     pub store: Option<String>,
     /// The store is the drill's own, so the user's settings for S3 and for proxies must not apply to it.
     pub is_own_store: bool,
@@ -95,7 +98,20 @@ impl Commands {
         command
     }
 
-    pub fn stand_in(&self, layout: &Layout, node: Node, label: &str) -> Command {
+    /// One for each process of the worker. The drill is their launcher.
+    pub fn stand_ins(&self, layout: &Layout, node: Node, label: &str) -> Vec<Command> {
+        let processes = if let Node::Host { seat, .. } = node { self.fleet.processes_on(seat) as usize } else { 1 };
+        let socket = format!("@instep-group-{:016x}", RandomState::new().hash_one(label));
+        let stand_in = |process| {
+            let mut command = self.stand_in(layout, node, label);
+            let place = Place { process, processes, socket: socket.clone() };
+            command.env_remove(GROUP_VARIABLE).envs((processes > 1).then(|| (GROUP_VARIABLE, place.to_string())));
+            command
+        };
+        (0..processes).map(stand_in).collect()
+    }
+
+    fn stand_in(&self, layout: &Layout, node: Node, label: &str) -> Command {
         let mut command = self.instep("stand-in");
         command.env("INSTEP_AGENT", layout.socket(node)).args(["--label", label]);
         command.arg("--workload").arg(layout.out.join(WORKLOAD_FILE)).arg("--control").arg(layout.control_file(label));

@@ -131,8 +131,9 @@ impl Machine {
             Order::Boot { workers } => self.boot(*workers)?,
             Order::Launch { label, factor } => {
                 self.control(label)?.slow(*factor)?;
-                let command = self.shared.commands.stand_in(&self.shared.layout, self.node, label);
-                self.spawn(Part::Worker, Some(label), command)?;
+                for command in self.shared.commands.stand_ins(&self.shared.layout, self.node, label) {
+                    self.spawn(Part::Worker, Some(label), command)?;
+                }
             }
             Order::Kill(None) => self.kill(),
             Order::Vanish(None) => self.vanish(),
@@ -218,21 +219,30 @@ impl Machine {
         Ok(())
     }
 
+    /// Of a group, one process is hit. The processes take turns.
     fn hit_worker(&mut self, label: &str, order: &Order) -> io::Result<()> {
-        let worker = match (self.group.worker(label), order) {
-            (Some(worker), _) => worker,
-            (None, Order::Resume(_)) => return Ok(()),
-            (None, _) => return Err(io::Error::other("the worker had already ended")),
-        };
-        worker.leaving |= matches!(order, Order::Kill(_) | Order::Notice(_) | Order::Vanish(_));
-        worker.vanished |= matches!(order, Order::Vanish(_));
-        worker.stopped = worker.vanished || matches!(order, Order::Pause(_));
-        match order {
-            Order::Kill(_) => worker.signal(Signal::KILL),
-            Order::Notice(_) => worker.signal(Signal::TERM),
-            _ if worker.stopped || self.paused => worker.signal(Signal::STOP),
-            _ => worker.signal(Signal::CONT),
+        let mut processes = self.group.worker(label);
+        if let Order::Resume(_) = order {
+            for process in processes {
+                process.stopped = process.vanished;
+                process.signal(if process.stopped || self.paused { Signal::STOP } else { Signal::CONT });
+            }
+            return Ok(());
         }
+        if processes.is_empty() {
+            return Err(io::Error::other("the worker had already ended"));
+        }
+        // The rest of a group must notice by themselves.
+        processes.iter_mut().for_each(|process| process.leaving |= !matches!(order, Order::Pause(_)));
+        let turn = self.shared.hits_on_workers.fetch_add(1, Ordering::Relaxed);
+        let victim = processes.swap_remove((turn + 1) % processes.len());
+        victim.vanished |= matches!(order, Order::Vanish(_));
+        victim.stopped = victim.vanished || matches!(order, Order::Pause(_));
+        victim.signal(match order {
+            Order::Kill(_) => Signal::KILL,
+            Order::Notice(_) => Signal::TERM,
+            _ => Signal::STOP,
+        });
         Ok(())
     }
 

@@ -19,7 +19,7 @@ mod volume;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::thread::JoinHandle;
 use std::time::Instant;
@@ -43,6 +43,8 @@ struct Shared {
     graveyard: silence::Graveyard,
     /// The control machine last seen in charge.
     leader: AtomicU32,
+    /// Decides which process of a group is hit next.
+    hits_on_workers: AtomicUsize,
     needs: Needs,
 }
 
@@ -105,17 +107,24 @@ impl Rig {
             )
         })?;
         process::claim_resources();
-        let (graveyard, leader) = (silence::Graveyard::default(), AtomicU32::new(0));
-        let shared = Arc::new(Shared { layout, commands, recorder, graveyard, leader, needs });
+        let (graveyard, leader, hits_on_workers) = Default::default();
+        let shared = Arc::new(Shared { layout, commands, recorder, graveyard, leader, hits_on_workers, needs });
         Ok(Self { shared, firewall, machines: BTreeMap::new() })
     }
 
     /// A rig with nothing on it, for the job that resumes from the store after this one's is destroyed.
     pub fn successor(&self, layout: Arc<Layout>) -> Self {
         let Shared { commands, recorder, .. } = &*self.shared;
-        let (graveyard, leader, needs) = Default::default();
-        let shared =
-            Shared { layout, commands: commands.for_resume(), recorder: recorder.clone(), graveyard, leader, needs };
+        let (graveyard, leader, hits_on_workers, needs) = Default::default();
+        let shared = Shared {
+            layout,
+            commands: commands.for_resume(),
+            recorder: recorder.clone(),
+            graveyard,
+            leader,
+            hits_on_workers,
+            needs,
+        };
         Self { shared: Arc::new(shared), firewall: None, machines: BTreeMap::new() }
     }
 

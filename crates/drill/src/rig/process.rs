@@ -134,8 +134,9 @@ impl Group {
         }
     }
 
-    pub fn worker(&mut self, label: &str) -> Option<&mut Process> {
-        self.members.iter_mut().find(|process| process.part == Part::Worker && process.name == label)
+    /// The processes of one worker.
+    pub fn worker(&mut self, label: &str) -> Vec<&mut Process> {
+        self.members.iter_mut().filter(|process| process.part == Part::Worker && process.name == label).collect()
     }
 
     /// Kills everything, and waits until its files and sockets are closed.
