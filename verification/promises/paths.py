@@ -465,11 +465,21 @@ def migration(job):
     job.end()
 
 
+def single_processes(job):
+    """One process of a group after another is killed or paused, while the workers are awkward."""
+    job.begin(awkward=True)
+    for number in [signal.SIGKILL, signal.SIGSTOP] * 6 * (not job.control):
+        with job.worker_hit(job.chance.choice(job.hosts[:2]), number) as text:
+            job.expect("D28 B8", job.steps_come(count=20), f"no steps for {PATIENCE_S} s after {text}", fatal=True)
+        job.is_whole("D28", text)
+
+
 def plan():
     """Maps each job's name to its machines, and to its share of the time or its own faults."""
     snapshots, notices = "--save snapshots", "--notices file:{0.disk}.notice"
     zones = [f"--zone {zone} {notices}" for zone in "abc"]
     in_pairs = {"global_batch": 26, "micro_batch": 2}
+    sizes = [f"--processes {processes}" for processes in (3, 2, 1, 2)]
     campaigns = {
         "by_snapshot": dict(hosts=5, each=2, standbys=True, store="s3", flags=snapshots, own_flags=[notices])
         | dict(dealing=in_pairs, evaluates=40, takes=[BY_SNAPSHOT, EVALUATION]),
@@ -477,6 +487,9 @@ def plan():
         | dict(compute=0.08, evaluates=100, takes=[DELEGATES, ZONES]),
         "delegates_without_a_store": dict(hosts=7, flags="--delegates-from 3", own_flags=zones[:2])
         | dict(compute=0.05, dealing={"batch": 4, "micro_batch": 2}, takes=[DELEGATES, ZONES]),
+        "groups": dict(hosts=4, each=2, standbys=True, store="s3", own_flags=sizes)
+        | dict(dealing={"batch": 6}, evaluates=40, takes=[EVALUATION]),
+        "groups_without_a_store": dict(hosts=4, own_flags=sizes, dealing=in_pairs),
         "kept": dict(hosts=4, each=2, standbys=True, store="s3", keeps=(30, 500), takes=[KEPT]),
     }
     twelve = dict(hosts=12, store="file", size=4_000_000, compute=0.05, flags=PATIENT, takes=[UNCOVERED])
@@ -495,6 +508,7 @@ def plan():
         notice_to_all: dict(hosts=3, store="s3", flags=f"{PATIENT} {snapshots}", own_flags=[notices])
         | dict(takes=[BY_SNAPSHOT, NOTICE]),
         small_budget: dict(hosts=3, store="s3", size=500_000, sent=500_000, own_flags=["--memory 60MB"], takes=[BUDGET]),
+        single_processes: dict(hosts=3, each=2, store="file", own_flags=sizes, dealing={"batch": 6}, evaluates=40),
         long_evaluation: dict(hosts=3, each=2, store="file", evaluates=20, takes=[EVALUATION]),
     }
     variants = {
