@@ -18,7 +18,7 @@ use crate::error::{misuse, unsupported};
 /// An element type that both safetensors and NumPy have a name for.
 pub struct Element {
     pub safetensors: &'static str,
-    numpy: &'static str,
+    pub numpy: &'static str,
     kind: u8,
     pub size: usize,
     pub combinable: Option<DType>,

@@ -13,6 +13,7 @@ mod hooks;
 mod job;
 mod memory;
 mod mirror;
+mod pinning;
 mod prefetch;
 mod receipt;
 mod replica;
@@ -78,6 +79,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(watch::version_of_dicts, module)?)?;
     module.add_class::<bucket::Bucket>()?;
     module.add_class::<hooks::Hooks>()?;
+    module.add_class::<pinning::PinnableBlock>()?;
     module.add_class::<watch::Watch>()?;
     module.add_class::<job::Job>()?;
     module.add_class::<step::Submitter>()?;

@@ -111,6 +111,8 @@ pub struct Scenario {
     pub takeover_wait: Duration,
     /// Some workers' `apply` gets one word wrong when it replays a step.
     pub faulty_replays: bool,
+    /// Some workers are on accelerators: they get previews, and report a snapshot's slices up to several steps later.
+    pub devices: bool,
     /// After each step the loop changes the state for a while, as to evaluate averaged weights, and then puts it back.
     pub borrows: bool,
     pub copies: u32,
@@ -202,6 +204,7 @@ impl Scenario {
             has_keep_flags: true,
             takeover_wait: ms(pick(rng, &[1_500, 3_000, 10_000])),
             // In a marathon, steps are so short that a worker which follows the members doesn't hash at each.
+            devices: steps.is_multiple_of(3),
             faulty_replays: !marathon && steps.is_multiple_of(2),
             borrows: !marathon && steps % 7 < 2,
             copies: pick(rng, &[1, 2, 2, 3, 3, 3]),

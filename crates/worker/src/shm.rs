@@ -21,6 +21,8 @@ use rustix::fs::{FallocateFlags, MemfdFlags, SealFlags};
 use rustix::mm::{Advice, MapFlags, ProtFlags};
 use rustix::process::Resource;
 
+use crate::pinning::{self, Zone};
+
 const LARGEST_PAGE: usize = 64 << 10;
 pub(crate) const HUGE_PAGE: u64 = 2 << 20;
 /// Smaller steps stay in the caches, and gain nothing from huge pages.
@@ -162,23 +164,7 @@ impl Mapping {
     /// half as fast again. The bytes may be in use meanwhile. This may have to compact memory, so no step should wait for it.
     /// Returns whether all of the range has moved.
     pub fn move_to_huge_pages(&self, range: Range<u64>) -> bool {
-        const BATCH: u64 = 16 * HUGE_PAGE;
-        for start in range.clone().step_by(BATCH as usize) {
-            let Some(bytes) = self.get(start, BATCH.min(range.end - start)) else { return false };
-            // SAFETY: the reads are of valid bytes, and the advice changes no contents.
-            let collapse = || unsafe {
-                // The kernel passes over a huge page of which no part exists yet.
-                bytes.iter().step_by(HUGE_PAGE as usize).for_each(|byte| _ = std::ptr::read_volatile(byte));
-                let is_done = libc::madvise(bytes.as_ptr().cast_mut().cast(), bytes.len(), MADV_COLLAPSE) == 0;
-                (!is_done).then(|| io::Error::last_os_error().kind())
-            };
-            // A page that is being faulted in is busy for a moment.
-            let is_busy = |error| error == io::ErrorKind::WouldBlock;
-            if (0..3).map(|_| collapse()).find(|error| !error.is_some_and(is_busy)).flatten().is_some() {
-                return false;
-            }
-        }
-        true
+        range.is_empty() || self.get(range.start, range.end - range.start).is_some_and(move_to_huge_pages)
     }
 
     /// Gets huge pages for a large `part` that is about to be written, of a buffer that ends at `end`. Returns whether it did.
@@ -203,6 +189,7 @@ impl Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
+        pinning::zones().remove(&self.base.addr().get());
         // The reservations are so large that a process has room for only a hundred, so only what was lent stays, and
         // with no memory or file behind it.
         let kept = (*self.lent.get_mut() as usize).next_multiple_of(LARGEST_PAGE).min(self.len as usize);
@@ -221,6 +208,22 @@ impl Drop for Mapping {
             rustix::mm::munmap(self.base.as_ptr().add(kept).cast(), self.len as usize - kept).ok();
         }
     }
+}
+
+/// As [`Mapping::move_to_huge_pages`], for whole huge pages of a mapping.
+pub(crate) fn move_to_huge_pages(pages: &[u8]) -> bool {
+    pages.chunks(16 * HUGE_PAGE as usize).all(|bytes| {
+        // SAFETY: the reads are of valid bytes, and the advice changes no contents.
+        let collapse = || unsafe {
+            // The kernel passes over a huge page of which no part exists yet.
+            bytes.iter().step_by(HUGE_PAGE as usize).for_each(|byte| _ = std::ptr::read_volatile(byte));
+            let is_done = libc::madvise(bytes.as_ptr().cast_mut().cast(), bytes.len(), MADV_COLLAPSE) == 0;
+            (!is_done).then(|| io::Error::last_os_error().kind())
+        };
+        // A page that is being faulted in is busy for a moment.
+        let is_busy = |error| error == io::ErrorKind::WouldBlock;
+        (0..3).map(|_| collapse()).find(|error| !error.is_some_and(is_busy)).flatten().is_none()
+    })
 }
 
 /// The start of an arena.
@@ -268,6 +271,7 @@ impl Arena {
     pub(crate) fn open(file: OwnedFd) -> io::Result<Self> {
         let mapping = Mapping::open(file, true)?;
         if mapping.len == FROZEN.end {
+            pinning::zones().insert(mapping.base.addr().get(), Zone::ArenaTensors);
             Ok(Self { memory: mapping, is_original: false })
         } else {
             Err(io::ErrorKind::InvalidData.into())

@@ -211,6 +211,7 @@ impl Setup {
             embedded: self.embedded,
             store: self.store,
             takeover_wait: self.takeover_wait,
+            devices: false,
             faulty_replays: false,
             borrows: self.borrows,
             copies: self.copies,

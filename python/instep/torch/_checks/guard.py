@@ -287,14 +287,17 @@ class _Views:
         self._groups = list(groups.values())
         return sorted(name for name, _ in odd) + moved
 
-    def copy(self) -> list[bytes]:
-        return [_bits(list(views.values())) for views in self._groups]
+    def copy(self) -> list[bytes | torch.Tensor]:
+        """That of an accelerator's elements stays there, so it waits for nothing."""
+        groups = (list(views.values()) for views in self._groups)
+        return [_bits(views) if views[0].is_cpu else torch.cat(views).view(torch.uint8) for views in groups]
 
-    def differing(self, copies: list[bytes]) -> list[str]:
+    def differing(self, copies: list[bytes | torch.Tensor]) -> list[str]:
         """The tensors whose elements are not those of an earlier `copy`."""
         names = []
-        for views, now, copy in zip(self._groups, self.copy(), copies, strict=True):
-            if now != copy:
+        for views, *pair in zip(self._groups, self.copy(), copies, strict=True):
+            if not _is_same_window(*pair):
+                now, copy = (it if isinstance(it, bytes) else _bits([it]) for it in pair)
                 spans = pairwise(accumulate((view.nbytes for view in views.values()), initial=0))
                 names += [name for name, (a, b) in zip(views, spans, strict=True) if now[a:b] != copy[a:b]]
         return names

@@ -1,19 +1,23 @@
 """Reads and hashes ranges of a state that is on an accelerator. crates/python/src/mirror.rs calls this.
 
-A block's hash is XXH3, as on a CPU. All but its last stage is arithmetic on 64-bit integers, which is done here for
-many blocks at once, so only 64 bytes of each block of 256 KiB go to the host.
+A block's hash is XXH3, as on a CPU. On CUDA one kernel computes it. Anywhere else, and where Triton can't compile, all
+but its last stage is done here in PyTorch's 64-bit integers, so only 64 bytes of each block of 256 KiB go to the host.
 """
 
+import functools
 import itertools
-from collections.abc import Iterator
+import warnings
+from collections.abc import Callable, Iterator
 
 import numpy as np
 import torch
 
 from ..._arrays.tensors import Array
+from .pieces import Piece, bytes_of, device_of
+from .snapshot_copy import SnapshotCopy as SnapshotCopy
 
 MOST_FETCHED_BYTES = 32 << 20
-"""More is hashed on the device. That takes some 1,300 small kernels, or about as long as to fetch this much."""
+"""Without the kernel, more is hashed by `accumulators`. Its 1,300 small kernels take as long as to fetch this much."""
 _CHUNK_BYTES = 64 << 20
 _CHUNKS_AT_ONCE = 64
 """With these two, a hash needs about 0.5 GiB of the device's memory."""
@@ -21,19 +25,41 @@ _ROUNDS, _STRIPES, _LANES = 256, 16, 8
 _SECRET_BYTES, _LAST_STRIPES_KEY = 192, slice(121, 185)
 _LOW_HALF = (1 << 32) - 1
 
-Piece = tuple[torch.Tensor | bytes, int, int]
-"""A range of bytes. Those of a tensor count in C order."""
-
 
 def read(pieces: list[Piece]) -> Iterator[Array]:
     """Their bytes end to end, in chunks."""
-    device = _device_of(pieces)
+    device = device_of(pieces)
     return (_joined(chunk, device).cpu().numpy() for chunk in _chunks(pieces))
+
+
+def hash_blocks(numbers: Array, pieces: list[Piece]) -> int | None:
+    """The sum of the hashes of the blocks with these numbers, or `None` if the device has no kernel for that."""
+    kernel = _kernel_for(device_of(pieces))
+    return kernel(numbers, pieces) if kernel else None
+
+
+@functools.cache
+def _kernel_for(device: torch.device) -> Callable[[Array, list[Piece]], int] | None:
+    if device.type != "cuda":
+        return None
+    try:
+        from . import xxh3_kernel
+
+        xxh3_kernel.check(device)
+    # Triton may be missing, lack a C compiler or a folder for its cache, or not know the GPU. Each has its own error.
+    except Exception as error:
+        warnings.warn(
+            f"instep hashes the state on {device} some forty times more slowly, since Triton can't build its kernel: "
+            f"{error!r}\nhint: Triton needs a C compiler and Python's headers",
+            stacklevel=1,
+        )
+        return None
+    return xxh3_kernel.hash_blocks
 
 
 def accumulators(pieces: list[Piece], secrets: bytearray) -> Array:
     """XXH3's eight for each of the blocks that the pieces make up. Each block has a secret of its own."""
-    device = _device_of(pieces)
+    device = device_of(pieces)
     rows = np.frombuffer(secrets, np.uint8).reshape(-1, _SECRET_BYTES)
     keys = torch.from_numpy(np.hstack([rows, rows[:, _LAST_STRIPES_KEY]]).view(np.int64)).to(device)
     blocks_per_chunk = _CHUNK_BYTES // (_ROUNDS * _STRIPES * _LANES * 8)
@@ -67,10 +93,6 @@ def _chain(sums: torch.Tensor, keys: torch.Tensor) -> torch.Tensor:
     return total
 
 
-def _device_of(pieces: list[Piece]) -> torch.device:
-    return next(source.device for source, _, _ in pieces if isinstance(source, torch.Tensor))
-
-
 def _chunks(pieces: list[Piece]) -> Iterator[list[Piece]]:
     chunk: list[Piece] = []
     room = _CHUNK_BYTES
@@ -94,11 +116,7 @@ def _joined(pieces: list[Piece], device: torch.device) -> torch.Tensor:
         together = torch.frombuffer(bytearray().join(own), dtype=torch.uint8).to(device)
         uploaded = iter(torch.split(together, list(map(len, own))))
     parts = [
-        next(uploaded) if isinstance(source, bytes) else _bytes_of(source)[start:end].to(device)
+        next(uploaded) if isinstance(source, bytes) else bytes_of(source)[start:end].to(device)
         for source, start, end in pieces
     ]
     return torch.cat(parts)
-
-
-def _bytes_of(tensor: torch.Tensor) -> torch.Tensor:
-    return tensor.detach().contiguous().as_strided([tensor.numel()], [1]).view(torch.uint8)

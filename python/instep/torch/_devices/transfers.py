@@ -1,10 +1,10 @@
 """Moves tensors between an accelerator and the host's shared memory, in buckets, so that it seldom waits."""
 
-import os
 import threading
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections import defaultdict, deque
+from collections.abc import Sequence
 from concurrent.futures import Future, ThreadPoolExecutor, wait
+from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,118 +13,156 @@ import torch
 from ... import _native
 from ..._arrays.tensors import Array, from_torch
 from ..._step import Buffer, Op, Step
+from .backends import backend_of, has_streams, stream_for
+from .pinning import PinnedMemory
 
 _BUCKET_BYTES = 32 << 20
-_REGISTERED_BYTES = 32 << 20
-"""Shared memory is registered in aligned ranges of this size. The mapping reaches further than that on both sides."""
-# Setting this to 1 registers the shared memory with CUDA, so that a gradient is copied there directly, and not through
-# the driver's own buffer. That took a quarter off a 1.3B model's step. It is off because only one kind of GPU
-# has run it, and no test can. Turn it on when the copies to the host outlast the backward pass.
-# See journal/torch-accelerator.md.
-_REGISTER = "INSTEP_TORCH_REGISTER_MEMORY"
+_MOST_CLONED_BYTES = 512 << 20
+"""Beyond this, the device's computation waits for the copies to the host. The loop's thread doesn't."""
 
 
 class _Copy(NamedTuple):
-    buffer: Buffer
-    source: torch.Tensor
-    """Bytes that nothing else refers to."""
-    event: Any
-    """Those bytes are computed once it has happened."""
+    address: int
+    clone: torch.Tensor
+
+
+@dataclass
+class _Bucket:
+    step: Step
+    device: torch.device
+    stream: Any
+    """The one that makes the clones, and that gets their memory back."""
+    copies: list[_Copy] = field(default_factory=list)
+    size: int = 0
+    buffers: list[Buffer] = field(default_factory=list)
+    """Those that are full after these copies."""
+    copied: Any = None
+    """The event that follows the copies, once they are queued."""
 
 
 class Sender:
-    """Submits tensors. A thread copies those of an accelerator on a stream of its own, while the loop computes.
+    """Submits tensors. Those of an accelerator are cloned, and copied on a stream of their own while the loop computes.
 
     Any thread may call it, since autograd runs the hooks on a thread for each device.
     """
 
     def __init__(self) -> None:
         self._lock = threading.RLock()
-        """Guards the bucket and `_sending`. The copying thread never takes it, so its holder may wait for that."""
-        self._bucket: list[_Copy] = []
-        self._bucket_bytes = 0
+        """Guards all fields. The publishing thread never takes it, so its holder may wait for that."""
+        self._arena = PinnedMemory()
+        self._bucket: _Bucket | None = None
+        self._queued: deque[_Bucket] = deque()
+        """The buckets that still have their clones, the oldest first."""
+        self._queued_bytes = 0
         self._thread = ThreadPoolExecutor(1, "instep-sender")
-        self._sending: list[Future[None]] = []
-        self._streams: dict[torch.device, Any] = {}
-        self._registers = os.environ.get(_REGISTER) == "1"
-        self._registered: set[int] = set()
+        self._publishing: list[Future[None]] = []
+        self._devices: set[torch.device] = set()
+        """Those that have been given copies since all had ended."""
 
     def send(self, step: Step, name: str, tensor: torch.Tensor, op: Op, dtype: torch.dtype | None = None) -> None:
         """The tensor may be changed as soon as this returns."""
-        dtype, backend = dtype or tensor.dtype, _backend(tensor.device)
-        if tensor.is_cpu or not hasattr(backend, "Stream") or type(tensor) is not torch.Tensor:
+        dtype, device = dtype or tensor.dtype, tensor.device
+        if not has_streams(device) or type(tensor) is not torch.Tensor:
             step.submit(name, from_torch(tensor if tensor.dtype == dtype else tensor.to(dtype), name), op)
             return
-        source = tensor.detach().to(dtype, copy=True, memory_format=torch.contiguous_format)
-        event = backend.current_stream(tensor.device).record_event()
         with self._lock:
-            buffer = step.buffer(name, tensor.shape, dtype, op)
-            self._bucket.append(_Copy(buffer, source.view(-1).view(torch.uint8), event))
-            self._bucket_bytes += source.nbytes
-            if self._bucket_bytes >= _BUCKET_BYTES:
+            self._fill(step, step.buffer(name, tensor.shape, dtype, op), tensor.detach(), dtype)
+
+    def _fill(self, step: Step, buffer: Buffer, tensor: torch.Tensor, dtype: torch.dtype) -> None:
+        """Writes the tensor's elements into the buffer, and submits that once they are there."""
+        address, device = buffer.array.ctypes.data, tensor.device
+        stream = backend_of(device).current_stream(device)
+        if self._bucket is not None and self._bucket.stream != stream:
+            self.flush()
+        parts = _cut(tensor, 2 * _BUCKET_BYTES // dtype.itemsize)
+        for part in parts:
+            bucket = self._bucket = self._bucket or _Bucket(step, device, stream)
+            size = part.numel() * dtype.itemsize
+            while self._queued and self._queued_bytes + bucket.size + size > _MOST_CLONED_BYTES:
+                self._free_oldest()
+            bucket.copies.append(_Copy(address, part.to(dtype, copy=True, memory_format=torch.contiguous_format)))
+            address, bucket.size = address + size, bucket.size + size
+            if part is parts[-1]:
+                bucket.buffers.append(buffer)
+            if bucket.size >= _BUCKET_BYTES:
                 self.flush()
+
+    def _free_oldest(self) -> None:
+        bucket = self._queued.popleft()
+        bucket.stream.wait_event(bucket.copied)
+        self._queued_bytes -= bucket.size
 
     def flush(self) -> None:
         """Starts on a bucket that is not full."""
         with self._lock:
-            bucket, self._bucket, self._bucket_bytes = self._bucket, [], 0
-            if bucket:
-                self._sending.append(self._thread.submit(self._submit, bucket))
+            bucket, self._bucket = self._bucket, None
+            if bucket is None:
+                return
+            backend, stream = backend_of(bucket.device), stream_for("gradients", bucket.device)
+            # CUDA would otherwise spin on a core while it waits.
+            bucket.copied = backend.Event(blocking=True) if bucket.device.type == "cuda" else backend.Event()
+            self._devices.add(bucket.device)
+            self._queued.append(bucket)
+            self._queued_bytes += bucket.size
+            stream.wait_stream(bucket.stream)
+            try:
+                with backend.stream(stream):
+                    for address, clone in bucket.copies:
+                        self._arena.write(address, clone)
+            finally:
+                bucket.copied.record(stream)
+            task = self._thread.submit(self._publish, bucket.step, bucket.buffers, bucket.device, bucket.copied)
+            self._publishing.append(task)
 
     def finish(self) -> None:
         """Returns once everything is submitted."""
         with self._lock:
             self.flush()
-            for each in self._sending:
-                each.result()
-            self._sending.clear()
+            for task in self._publishing:
+                task.result()
+            self._forget()
 
     def discard(self) -> None:
         """Returns once nothing more is written for the present attempt."""
         with self._lock:
-            self._bucket, self._bucket_bytes = [], 0
-            if self._sending:
-                wait([each for each in self._sending if not each.cancel()])
-                self._sending.clear()
+            self._bucket = None
+            if self._devices:
+                wait([task for task in self._publishing if not task.cancel()])
+                for device in self._devices:
+                    stream_for("gradients", device).synchronize()
+                self._forget()
 
     def close(self) -> None:
-        self._thread.shutdown(cancel_futures=True)
-        while self._registered:
-            torch.cuda.check_error(_cuda_runtime().cudaHostUnregister(self._registered.pop()))
+        self.discard()
+        self._thread.shutdown()
+        self._arena.close()
 
-    def _submit(self, bucket: list[_Copy]) -> None:
-        for device in {each.source.device for each in bucket}:
-            if device not in self._streams:
-                self._streams[device] = _backend(device).Stream(device)
-            stream = self._streams[device]
-            # A new thread would otherwise begin on the first device, and take memory there.
-            _backend(device).set_device(device)
-            with _backend(device).stream(stream):
-                for buffer, source, event in (each for each in bucket if each.source.device == device):
-                    stream.wait_event(event)
-                    room = torch.from_numpy(buffer.array.reshape(-1).view(np.uint8))
-                    for part in self._register(room) if self._registers and source.is_cuda else [slice(None)]:
-                        room[part].copy_(source[part], non_blocking=True)
-            stream.synchronize()
-        for each in bucket:
-            each.buffer.submit()
+    def _publish(self, step: Step, buffers: list[Buffer], device: torch.device, copied: Any) -> None:
+        """Runs on the publishing thread."""
+        # A new thread would otherwise begin on the first device, and take memory there.
+        backend_of(device).set_device(device)
+        queued = len(self._publishing)
+        copied.synchronize()
+        for buffer in buffers:
+            buffer.submit()
+        # Hooks that still submit see the finished rounds themselves, and would queue for the interpreter meanwhile.
+        if len(self._publishing) == queued:
+            step._job.poll_previews(step._ticket)
 
-    def _register(self, room: torch.Tensor) -> Iterator[slice]:
-        """Yields its parts in each registered range, since one copy can't span two."""
-        start = room.data_ptr()
-        for address in range(start - start % _REGISTERED_BYTES, start + len(room), _REGISTERED_BYTES):
-            if address not in self._registered:
-                torch.cuda.check_error(_cuda_runtime().cudaHostRegister(address, _REGISTERED_BYTES, 0))
-                self._registered.add(address)
-            yield slice(max(address - start, 0), address + _REGISTERED_BYTES - start)
+    def _forget(self) -> None:
+        """All copies have ended."""
+        self._publishing.clear()
+        self._devices.clear()
+        self._queued.clear()
+        self._queued_bytes = 0
 
 
-def _backend(device: torch.device) -> Any:
-    return getattr(torch, device.type, None)
-
-
-def _cuda_runtime() -> Any:
-    return _backend(torch.device("cuda")).cudart()
+def _cut(tensor: torch.Tensor, most: int) -> Sequence[torch.Tensor]:
+    """Parts with at most this many elements, in C order."""
+    if tensor.numel() <= most:
+        return [tensor]
+    rows = most // (tensor.numel() // len(tensor))
+    return torch.split(tensor, rows) if rows else [part for row in tensor for part in _cut(row, most)]
 
 
 def fill(tensors: Sequence[torch.Tensor], results: Sequence[Array]) -> bool:
@@ -149,7 +187,7 @@ def fill(tensors: Sequence[torch.Tensor], results: Sequence[Array]) -> bool:
 
 
 def _upload(tensors: list[torch.Tensor], results: list[Array]) -> bool:
-    """The results' own pages can't be pinned, since the agent gives them back to the system whenever it likes."""
+    """Small tensors, as most buffers are, cross in one copy."""
     first, counts = tensors[0], [each.numel() for each in tensors]
 
     def parts_of(flat: torch.Tensor) -> list[torch.Tensor]:

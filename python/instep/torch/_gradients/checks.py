@@ -8,7 +8,7 @@ and `SentGradients.convert_and_send`.
 
 import math
 import operator
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
@@ -64,6 +64,7 @@ class Gradients:
         self._local_edits = local_edits
         self._samples: int | None = None
         """How many the open step has, if there is one."""
+        self._find_edited: Callable[[], set[int]] | None = None
         self._began_frozen: set[int] = set()
         self._changed_between_passes: set[int] = set()
         self._is_any_unjudged = False
@@ -95,7 +96,7 @@ class Gradients:
 
     def discard(self) -> None:
         """Forgets the step, so that nothing of it is counted in another."""
-        self._samples = None
+        self._samples = self._find_edited = None
         self._hooks.discard()
         self._late_modes.clear()
         self._passes.end_step()
@@ -119,10 +120,15 @@ class Gradients:
         for handle in self._handles:
             handle.remove()
 
+    def begin_check(self) -> None:
+        """Queues the kernels that `check` needs, while an accelerator is still busy with the backward pass."""
+        self._find_edited = self._look_for_edits(self._indices)
+
     def check(self, samples: int, weight: float) -> bool:
         """Raises `UsageError` for the gradients of a mistaken loop. Returns whether the step must be computed again."""
         check_is_one_process()
-        edited = self._edited(self._indices)
+        find_edited, self._find_edited = self._find_edited, None
+        edited = find_edited() if find_edited else self._edited(self._indices)
         if self.used().any():
             self._scaling.check()
             self._collectives.note_trained()
@@ -144,8 +150,13 @@ class Gradients:
 
     def _edited(self, indices: list[int]) -> set[int]:
         """Those of these gradients to which anything but backward has written since the last hook."""
+        return self._look_for_edits(indices)()
+
+    def _look_for_edits(self, indices: list[int]) -> Callable[[], set[int]]:
+        """The part of `_edited` that doesn't wait for the device. Returns the rest."""
         edited, undecided = self._hooks.edits(indices)
-        return {*edited, *checksums.differing({it: (self._gradient(it), checksum) for it, checksum in undecided})}
+        comparison = checksums.Comparison({it: (self._gradient(it), checksum) for it, checksum in undecided})
+        return lambda: {*edited, *comparison.differing()}
 
     def _gradient(self, index: int) -> torch.Tensor:
         gradient = self._parameters[index].grad

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Mapping
+from itertools import compress
 from typing import NamedTuple
 
 import torch
@@ -25,17 +26,26 @@ def of_any(gradient: torch.Tensor) -> torch.Tensor:
     return torch.stack([torch.linalg.vector_norm(values, dtype=dtype), values.sum(dtype=dtype)])
 
 
-def differing(gradients: Mapping[int, tuple[torch.Tensor, torch.Tensor]]) -> list[int]:
-    """The keys of those that no longer have their checksum from `of_any`. It waits once for each device and type."""
-    groups: dict[object, dict[int, tuple[torch.Tensor, torch.Tensor]]] = defaultdict(dict)
-    for key, (gradient, checksum) in gradients.items():
-        groups[checksum.device, checksum.dtype][key] = checksum, of_any(gradient).to(checksum)
-    keys = []
-    for pairs in groups.values():
+class Comparison:
+    """Of gradients with their checksums from `of_any`. Making it waits for nothing."""
+
+    def __init__(self, gradients: Mapping[int, tuple[torch.Tensor, torch.Tensor]]) -> None:
+        groups: dict[object, dict[int, tuple[torch.Tensor, torch.Tensor]]] = defaultdict(dict)
+        for key, (gradient, checksum) in gradients.items():
+            groups[checksum.device, checksum.dtype][key] = checksum, of_any(gradient).to(checksum)
         # As bytes, a NaN equals itself.
-        bits = torch.cat([it for pair in pairs.values() for it in pair]).view(torch.uint8).view(len(pairs), 2, -1)
-        keys += [key for key, (before, now) in zip(pairs, bits.cpu().tolist(), strict=True) if before != now]
-    return keys
+        self._bits = [
+            (list(pairs), torch.cat([it for pair in pairs.values() for it in pair]).view(torch.uint8))
+            for pairs in groups.values()
+        ]
+
+    def differing(self) -> list[int]:
+        """The keys of those that no longer have their checksum. It waits once for each device and type."""
+        found: list[int] = []
+        for keys, bits in self._bits:
+            pairs = bits.numpy(force=True).reshape(len(keys), 2, -1)
+            found += compress(keys, (pairs[:, 0] != pairs[:, 1]).any(1))
+        return found
 
 
 def then_and_now(checksum: Checksum, gradient: torch.Tensor) -> tuple[Reading, Reading]:

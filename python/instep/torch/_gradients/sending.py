@@ -45,6 +45,10 @@ class SentGradients(Gradients):
         super().close()
         self._sender.close()
 
+    def begin_check(self) -> None:
+        self._sender.flush()
+        super().begin_check()
+
     def finish(self, step: Step) -> None:
         """Submits what the hooks have not, or aborts the attempt if they were too hasty."""
         self._sender.flush()

@@ -81,7 +81,7 @@ class Trained:
         """Whether any step of the job has had a gradient."""
         return self.usage.has_trained()
 
-    def _unscale_and_clip(self, gradients: list[torch.Tensor], *, is_finite: bool) -> GradScaler | None:
+    def _unscale_and_clip(self, gradients: list[torch.Tensor], *, is_finite: bool | None) -> GradScaler | None:
         """Also decides whether the step is skipped. Returns the scaler if it must be updated."""
         scaler = self.scaler if gradients else None
         self.skipped, self.grad_norm = unscale_and_clip(

@@ -62,6 +62,7 @@ class Training(Trained):
         self._instep_device_reader = device_state
         super().__init__(model, stepping, declared)
         self.results = Results(self.parameters)
+        self._instep_uploader = self.results.uploader
         self._on_apply = on_apply
         self.local_steps: int | None = None
         """With how many local steps the job has taken its own, if any."""
@@ -132,6 +133,7 @@ class Training(Trained):
 
     def close(self) -> None:
         super().close()
+        self.results.close()
         self.averages.search.close()
 
     def state_dict(self) -> dict[str, Any]:
@@ -225,6 +227,7 @@ class Training(Trained):
             self.freezing.apply(rows[1:3], update[LOOP])
             self.leftovers.apply(update[LEFT])
         scaler = self._unscale_and_clip(gradients, is_finite=is_finite)
+        self.results.wait()
         # As in plain PyTorch, the optimizers, their hooks and the schedulers see the step's buffers.
         self.buffers.apply(update, is_skipped=self.skipped)
         self._mask_weights()

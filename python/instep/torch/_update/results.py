@@ -1,5 +1,6 @@
 """From a step's results to the gradients that the optimizers get."""
 
+import operator
 import sys
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
@@ -12,8 +13,10 @@ from ..._arrays.tensors import Array
 from ..._errors import UsageError
 from ..._replica import Update
 from .._devices.transfers import fill
+from .._devices.uploads import Uploader, is_uploaded
 from .._program.wire import GRADIENT, gradient_type
 
+_GRADIENT = operator.attrgetter("grad")
 _LARGE_BYTES = 32 << 20
 """The C library always gets this much from the system, and the page faults take longer than the copy.
 
@@ -34,6 +37,8 @@ class Results:
     def __init__(self, parameters: Mapping[str, torch.nn.Parameter]) -> None:
         self._names = [GRADIENT + name for name in parameters]
         self._parameters = list(parameters.values())
+        has_device = any(map(is_uploaded, self._parameters))
+        self.uploader = Uploader(dict(zip(self._names, self._parameters, strict=True))) if has_device else None
         self._large = [it for it in self._parameters if it.is_cpu and it.numel() * it.itemsize >= _LARGE_BYTES]
         self._spares: dict[int, torch.UntypedStorage] = {}
         if any(it.is_cpu for it in self._parameters):
@@ -56,20 +61,42 @@ class Results:
             return torch.empty_like(parameter, dtype=dtype)
         return parameter.new_empty(0, dtype=dtype).set_(spare, 0, parameter.shape, parameter.stride())
 
-    def assign(self, update: Update, used: Array) -> tuple[list[torch.Tensor], bool]:
-        """Returns the gradients, and whether all are finite. They are new tensors, since an optimizer may keep them."""
+    def assign(self, update: Update, used: Array) -> tuple[list[torch.Tensor], bool | None]:
+        """Returns the gradients, and whether all are finite, or `None` if that must be tested on an accelerator.
+
+        They are new tensors, since an optimizer may keep them. `wait` must follow within `apply`.
+        """
         flags = used.tolist()
         # Averaged zeros are not the same as no gradient: AdamW would decay the weight and count the step.
         for index in (used == 0).nonzero()[0].tolist():
             self._parameters[index].grad = None
-        parameters = list(compress(self._parameters, flags))
-        results = list(map(update.__getitem__, compress(self._names, flags)))
+        all_used = parameters = list(compress(self._parameters, flags))
+        names = list(compress(self._names, flags))
+        if self.uploader is not None:
+            is_direct = list(map(is_uploaded, parameters))
+            direct = list(compress(names, is_direct))
+            uploaded = self.uploader.take(direct, list(map(update.__getitem__, direct)), is_replayed=update.replayed)
+            for parameter, gradient in zip(compress(parameters, is_direct), uploaded, strict=True):
+                parameter.grad = gradient
+            is_left = [not each for each in is_direct]
+            parameters, names = list(compress(parameters, is_left)), list(compress(names, is_left))
         gradients = list(map(self._empty_like, parameters))
         self.drop_spares()
-        is_finite = fill(gradients, results)
+        is_finite = fill(gradients, list(map(update.__getitem__, names)))
         for parameter, gradient in zip(parameters, gradients, strict=True):
             parameter.grad = gradient
-        return gradients, is_finite
+        if self.uploader is None:
+            return gradients, is_finite
+        return list(map(_GRADIENT, all_used)), None if is_finite else False
+
+    def wait(self) -> None:
+        """Returns once no accelerator reads the update any more."""
+        if self.uploader is not None:
+            self.uploader.wait()
+
+    def close(self) -> None:
+        if self.uploader is not None:
+            self.uploader.close()
 
 
 def check_gradients_are_not_held(parameters: Mapping[str, torch.nn.Parameter], saved: Mapping[str, Any]) -> None:
@@ -101,11 +128,18 @@ def _is_base_held(view: torch.Tensor) -> bool:
 
 
 def are_finite(tensors: Sequence[torch.Tensor]) -> bool:
-    """It waits once for each device."""
-    flags = defaultdict(list)
+    """It waits once for each device and type, unless a norm is not finite. That may only have overflowed."""
+    groups = defaultdict(list)
     for tensor in tensors:
-        flags[tensor.device].append(tensor.isfinite().all())
-    return all(torch.stack(each).all() for each in flags.values())
+        groups[tensor.device, tensor.dtype].append(tensor)
+
+    def has_finite_norms(group: list[torch.Tensor]) -> bool:
+        is_plain = not group[0].is_cpu and all(type(it) is torch.Tensor and it.is_floating_point() for it in group)
+        return is_plain and bool(torch.stack(torch._foreach_norm(group)).isfinite().all())
+
+    return all(
+        has_finite_norms(it) or torch.stack([each.isfinite().all() for each in it]).all() for it in groups.values()
+    )
 
 
 def clip(gradients: list[torch.Tensor], largest_norm: float) -> float:

@@ -1,5 +1,6 @@
 """What a program hands to `join` for its steps, whether the job takes those or each worker by itself."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -35,11 +36,19 @@ def unscale_and_clip(
     scaler: GradScaler | None,
     largest_norm: float | None,
     *,
-    is_finite: bool,
+    is_finite: bool | None,
 ) -> tuple[bool, float | None]:
-    """Returns whether the step must be skipped, and the norm before clipping, if there is a `largest_norm`."""
+    """Returns whether the step must be skipped, and the norm before clipping, if there is a `largest_norm`.
+
+    `is_finite` is `None` if the gradients have not been tested.
+    """
     if scaler is not None:
         for optimizer in optimizers:
             scaler.unscale_(optimizer)
-        is_finite = is_finite and (not scaler.is_enabled() or are_finite(gradients))
-    return not is_finite, None if largest_norm is None else clip(gradients, largest_norm)
+        if is_finite and scaler.is_enabled():
+            is_finite = None
+    norm = None if largest_norm is None else clip(gradients, largest_norm)
+    if is_finite is None:
+        # A finite norm proves it. Clipping by any other makes no NaN of finite gradients, and mends no others.
+        is_finite = (norm is not None and math.isfinite(norm)) or are_finite(gradients)
+    return not is_finite, norm

@@ -29,7 +29,8 @@ impl Host {
             (Some((_, id)), Some(known)) if known.plan.id == id => Schedule::Planned(known.clone()),
             (Some(_), _) => Schedule::Leaving,
         };
-        let over = std::mem::replace(&mut self.attempt, Attempt::begin(&mut self.cx, schedule));
+        let has_device = |serial| self.workers.get(&serial).is_some_and(Worker::has_device);
+        let over = std::mem::replace(&mut self.attempt, Attempt::begin(&mut self.cx, schedule, has_device));
         if let Some(over) = over {
             self.give_verdicts(&over);
         }
