@@ -35,6 +35,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Fuzzing, hostile tests and the soak](fuzzing.md)
 - [The last gaps in the checks of a program](gaps-in-the-checks.md)
 - [Workers that keep giving a step up, and what `timeout` counts](giving-a-step-up.md)
+- [The step on a GPU](gpu-step.md)
 - [A grid of stable slots](grid.md)
 - [Proving the token, and TLS without certificates](handshake.md)
 - [Herds: many hosts that need the state at once](herds.md)
@@ -57,6 +58,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [One map of the pieces, and one list of the wanted ones](one-view-of-the-pieces.md)
 - [Whom to wait for](patience.md)
 - [Measuring the peers fairly](peers.md)
+- [Shared memory that a GPU has pinned](pinned-memory.md)
 - [The Python front](python-front.md)
 - [The quorum rule for a job without a store](quorum-rule.md)
 - [The real size on two hosts](real-size.md)

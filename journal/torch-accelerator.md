@@ -2,6 +2,7 @@
 
 Status: current.
 
+[gpu-step.md](gpu-step.md) has since replaced the transfers, the hash on CUDA and the copy of a snapshot.
 This was built without a GPU, and [has since run on one](#on-a-gpu). Every number before that section is a count on the simulated device of `tests/fake_accelerator.py`, or arithmetic.
 
 **The problem.** The runtime read the state as NumPy arrays, twice in each step. On an accelerator each reading was a blocking copy of every tensor. With AdamW the state is three times the gradients, so a worker moved
@@ -35,7 +36,7 @@ A test holds one worker below 2.3 in this way.
 **Results** go through pinned buckets, and are tested for NaN on the host during that copy. **Checksums of gradients, buffers and the guard's samples** are each fetched together.
 The loop waits 25 times in a step of the benchmark. A test holds a model of 168 tensors below 48.
 
-**Registering the shared memory** with CUDA would spare the driver's own copy. It is behind `INSTEP_TORCH_REGISTER_MEMORY=1`, and off: the simulated device can't run it, and a wrong registration fails every step.
+**Registering the shared memory** with CUDA would spare the driver's own copy. It was behind `INSTEP_TORCH_REGISTER_MEMORY=1`, and off: the simulated device can't run it, and a wrong registration fails every step.
 
 ## What we expected of a GPU
 - Whether a job gives plain PyTorch's model through a kill, a join and a resume, above all with a side stream, `torch.compile` and a loss scaler.

@@ -1,0 +1,56 @@
+# The step on a GPU
+
+Status: current.
+
+**The problem.** On one H200, a lone worker's step of a 1.3B model took 1.58 s where plain PyTorch took 0.34 s, and 13 s with a snapshot. [torch-accelerator.md](torch-accelerator.md) has that design.
+A program that only moves the same bytes behind the backward pass, and hashes the state twice, takes 1.05 times plain PyTorch's step of 0.34 s, and 1.23 times one of 0.16 s. If it uploads results only
+after the verdict, it takes 1.28 and 1.61 times. So early uploads are needed, and little else may be added.
+
+All ratios here are from `benchmarks/gpu/step_ratio.py` or its first form. It drops the store's large writes, since a lone worker would have to save a whole fleet's log.
+
+## What each change gained
+A prototype had a switch for each, and added them in this order. Each figure is the median of six steps of one run, without the log's hash.
+
+| change | the step, s |
+| --- | --- |
+| before, in another run | 1.58 |
+| Snapshots are copied on the device, and drained in the background | 1.34, and no step of 13 s |
+| The hash is one Triton kernel, which takes 3.8 ms for 15.8 GB in place of 142 | 1.02 |
+| The gradients' shared memory is registered, which gives 55 GB/s in place of 15 | 0.62 |
+| Results are uploaded from the registered heap | 0.54 |
+| The clip's norm is the test for NaN | 0.51 |
+| Results are uploaded as their rounds finish | 0.44 |
+| Gradients are not cloned on the device | no gain |
+
+## The decisions
+**Previews.** A host tells each member on an accelerator of every finished round. `Handle.wait` could not serve, since it ties the step, and a tied step is computed again after every loss.
+The loop sees nothing of a preview: `apply` takes the uploaded tensor if its result lies at the same address, and otherwise uploads it then. That is sound because the agent keeps a previewed round's memory until
+the attempt ends or is carried, and the worker drops its uploads at just those moments. A carry also releases the memory, or each abort would hold a step's results. CPU workers get no such message.
+The simulator gives two in three workers a device in a third of its runs, and checks every preview against the members' sum.
+
+**Gradients are still cloned.** Without the clone, a write through `.data` that is undone exactly before `advance` would race with the copy, and nothing would show it. The clones are bounded by an event
+and not by a blocked thread: the computing stream waits for the oldest copy, and the clone's memory then goes back to it. The loop's thread stays ahead of the device.
+
+**Speed takes only spare memory.** Previews need as much again as the gradients, and a frozen snapshot needs its share of the state. Catching an allocation that fails is not enough, since ours would succeed and
+the loop's next one fail. So both are taken only if the loop's peak leaves room, with a tenth of the device besides, and only after two steps, when that peak is known. The peak includes what instep took earlier,
+so the rule errs towards taking nothing.
+
+**One way to copy a snapshot.** Native threads read 16 MiB at a time on a stream of their own, and hash and copy it as on a CPU. If the share was cloned on the device, `apply` doesn't wait, and two threads do the
+work, to leave the cores to the step. Otherwise they read the state itself, and the step's end waits as it does on a CPU. The earlier way first fetched everything into fresh host memory, which was most of the 13 s.
+Those threads need the interpreter lock, and a hook that holds it can come to wait for them by handling a message. So that wait releases the lock. The prototype could deadlock there.
+
+**The hash without a compiler** is the earlier one, in PyTorch's operations. The kernel is tried once on a known block, so a Triton that can't build it, or builds it wrongly, costs only time. Carrying PTX in the
+package would need no compiler, but would be generated code that no test here can regenerate for AMD's GPUs.
+
+**Less waiting between two passes.** The second checksums of the gradients are queued before the loop first waits for the device. The guard's samples stay on the device, so nothing waits for the optimizer
+before the hash is prepared, and the large hash is prepared first.
+
+[pinned-memory.md](pinned-memory.md) says which memory may be registered.
+
+## How it is tested without a GPU
+The simulated device of `tests/fake_accelerator.py` has a vector clock for each stream. It refuses a read or a write that is not ordered after another stream's, and memory that is freed while another stream may
+use it. It also counts bytes that are not pinned, waits and allocated memory. Triton's interpreter runs the kernel.
+
+## Known risks
+- A program that captures a CUDA graph in the middle of training, in the default global mode, fails if a snapshot is being drained just then. A data loader's pinning thread has the same effect.
+- `torch.cuda.set_per_process_memory_fraction` is not counted against spare memory.
