@@ -87,6 +87,11 @@ impl<R: Replica> AnyJob<R> {
         matches!(self, Self::Grouped(job) if job.is_padding())
     }
 
+    /// A group gets its previews only at meetings.
+    pub fn poll_previews(&mut self) -> Result<(), Error> {
+        if let Self::Plain(job) = self { job.poll_previews() } else { Ok(()) }
+    }
+
     pub fn submit(&mut self, name: &str, dtype: DType, shape: &[u64], op: Op, data: &[u8]) -> Result<Handle, Error> {
         let (reserved, room) = self.reserve(name, dtype, shape, op)?;
         copy_in(name, room, data)?;

@@ -21,7 +21,9 @@ use crate::image::Flat;
 use crate::link::{Link, map_shared};
 use crate::shm::{Arena, Mapping};
 use crate::status::StatusPage;
-use crate::{Array, DType, Epoch, Error, FloatCounts, Image, LossScale, OnCommit, Position, Replica, Shape};
+use crate::{
+    Array, DType, DeviceCopy, Epoch, Error, FloatCounts, Image, LossScale, OnCommit, Position, Replica, Shape,
+};
 use crate::{StepNumber, Tensor, Update, UserError};
 
 /// A replica that stands for those of several processes. Each of them checks its own load.
@@ -45,6 +47,10 @@ impl Located<DType> {
     pub fn of(heap: &Mapping, tensor: &Tensor) -> Result<Self, Error> {
         let bytes = heap.range_of(tensor.data).ok_or_else(misplaced)?;
         Ok(Self { name: tensor.name.into(), dtype: tensor.dtype, shape: tensor.shape.clone(), bytes })
+    }
+
+    fn all_of(heap: &Mapping, tensors: &[Tensor]) -> Result<Vec<Self>, Error> {
+        tensors.iter().map(|tensor| Self::of(heap, tensor)).collect()
     }
 
     pub fn tensor<'a>(&'a self, heap: &Mapping) -> Result<Tensor<'a>, Error> {
@@ -86,6 +92,8 @@ pub enum Order {
         tensors: Vec<Located<DType>>,
     },
     NoteUndone,
+    Preview(Vec<Located<DType>>),
+    ForgetPreviews,
     Receipt(SentReceipt, Position),
 }
 
@@ -141,6 +149,10 @@ impl<R: Replica> Local<R> {
         self.attachment.get().map(|attachment| &*attachment.heap).ok_or_else(misplaced)
     }
 
+    fn tensors<'a>(&self, located: &'a [Located<DType>]) -> Result<Vec<Tensor<'a>>, Error> {
+        located.iter().map(|located| located.tensor(self.heap()?)).collect()
+    }
+
     fn replica_mut(&mut self) -> &mut R {
         self.flat = None;
         self.state.get_mut()
@@ -182,8 +194,7 @@ impl<R: Replica> Local<R> {
                 self.state.restore(&image)?;
             }
             &Order::Apply { step, epoch, replayed, is_format_4, ref tensors } => {
-                let heap = self.heap()?;
-                let tensors = tensors.iter().map(|located| located.tensor(heap)).collect::<Result<_, _>>()?;
+                let tensors = self.tensors(tensors)?;
                 let update = Update { step, epoch, replayed, is_format_4, tensors };
                 self.replica_mut().apply(&update).map_err(Error::User)?;
             }
@@ -194,6 +205,15 @@ impl<R: Replica> Local<R> {
     }
 
     fn read(&self, order: &Order) -> Outcome {
+        match order {
+            Order::Preview(tensors) => self.state.get().preview(&self.tensors(tensors)?).map_err(Error::User)?,
+            Order::ForgetPreviews => self.state.get().forget_previews(),
+            order => return self.read_state(order),
+        }
+        Ok(Vec::new())
+    }
+
+    fn read_state(&self, order: &Order) -> Outcome {
         let flat = self.flat.as_ref().expect("the job prepares a state before it reads it");
         // A process whose state has another size than the head's says so by its header.
         let clamp = |range: &Range<u64>, end: u64| range.start.min(end)..range.end.min(end);
@@ -215,7 +235,7 @@ impl<R: Replica> Local<R> {
                 let arrays = image.arrays.iter().zip(flat.places()).map(hash).collect();
                 encode(&Survey { meta: image.meta.into(), arrays })
             }
-            _ => unreachable!("`follow` and `change` carry out the other orders"),
+            _ => unreachable!("`follow`, `change` and `read` carry out the other orders"),
         })
     }
 }
@@ -360,6 +380,24 @@ impl<R: Replica> Replica for Head<R> {
         self.local.state.get().is_sharded()
     }
 
+    /// Only the head's thread reads it, so a sharded state is fetched instead.
+    fn device_copy(&self, parts: &[&[u8]], may_freeze: bool) -> Result<Option<Box<dyn DeviceCopy>>, UserError> {
+        if self.is_sharded() { Ok(None) } else { self.local.state.get().device_copy(parts, may_freeze) }
+    }
+
+    fn has_device(&self) -> bool {
+        self.local.state.get().has_device()
+    }
+
+    fn preview(&self, results: &[Tensor<'_>]) -> Result<(), UserError> {
+        self.read(&Order::Preview(Located::all_of(self.local.heap()?, results)?)).map(drop).map_err(boxed)
+    }
+
+    fn forget_previews(&self) {
+        // It fails only in a group that is broken, which the meeting reports.
+        self.read(&Order::ForgetPreviews).ok();
+    }
+
     fn has_own_guard(&self) -> bool {
         self.local.state.get().has_own_guard()
     }
@@ -380,8 +418,7 @@ impl<R: Replica> Replica for Head<R> {
 
     fn apply(&mut self, update: &Update<'_>) -> Result<(), UserError> {
         let &Update { step, epoch, replayed, is_format_4, ref tensors } = update;
-        let heap = self.local.heap()?;
-        let tensors = tensors.iter().map(|tensor| Located::of(heap, tensor)).collect::<Result<_, _>>()?;
+        let tensors = Located::all_of(self.local.heap()?, tensors)?;
         self.agreed.get_mut().clear();
         self.change(&Order::Apply { step, epoch, replayed, is_format_4, tensors }).map(drop)
     }
