@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use instep_worker::shm::{Arena, FROZEN, SLICES};
+use instep_worker::shm::Arena;
 
 use crate::lock;
 
@@ -28,8 +28,11 @@ impl LentSlices {
 
     /// `None` if no slice can be at that place.
     pub fn lend(&self, place: u64, len: u64) -> Option<Bytes> {
-        self.arena.memory().get(place, len).filter(|_| (SLICES.start..FROZEN.end).contains(&place))?;
-        let spent = if SLICES.contains(&place) { self.spent.clone() } else { Spent::default() };
+        self.arena
+            .memory()
+            .get(place, len)
+            .filter(|_| (self.arena.slices().start..self.arena.frozen().end).contains(&place))?;
+        let spent = if self.arena.slices().contains(&place) { self.spent.clone() } else { Spent::default() };
         Some(Bytes::from_owner(Lent { arena: self.arena.clone(), place: place..place + len, spent }))
     }
 
@@ -76,6 +79,7 @@ impl Drop for Lent {
 mod tests {
     use super::*;
 
+    const START: u64 = instep_protocol::local::ARENA_TENSORS.end;
     const LEN: u64 = 5_000;
 
     /// Two slices of ones, end to end from `start`.
@@ -94,28 +98,29 @@ mod tests {
 
     #[test]
     fn a_saved_snapshots_memory_goes_back_to_the_worker() {
-        let (mut slices, _) = two_slices(SLICES.start);
+        let (mut slices, _) = two_slices(START);
         slices.hand_back();
-        assert_eq!(look(&slices, SLICES.start), ([true, true], SLICES.start + 2 * LEN));
+        assert_eq!(look(&slices, START), ([true, true], START + 2 * LEN));
     }
 
     #[test]
     fn while_a_slice_is_in_use_nothing_goes_back_and_each_is_freed_once_it_is_spent() {
-        let (mut slices, [first, _]) = two_slices(SLICES.start);
+        let (mut slices, [first, _]) = two_slices(START);
         slices.hand_back();
-        assert_eq!(look(&slices, SLICES.start), ([true, false], 0));
+        assert_eq!(look(&slices, START), ([true, false], 0));
         drop(first);
         slices.hand_back();
-        assert_eq!(look(&slices, SLICES.start), ([false, false], 0));
+        assert_eq!(look(&slices, START), ([false, false], 0));
     }
 
     #[test]
     fn the_memory_is_freed_for_a_download_and_that_of_a_frozen_state_always() {
-        let (mut slices, _) = two_slices(SLICES.start);
+        let (mut slices, _) = two_slices(START);
         slices.give_up();
         slices.hand_back();
-        assert_eq!(look(&slices, SLICES.start), ([false, false], 0));
-        let (slices, _) = two_slices(FROZEN.start);
-        assert_eq!(look(&slices, FROZEN.start), ([false, false], 0));
+        assert_eq!(look(&slices, START), ([false, false], 0));
+        let frozen = slices.arena.frozen().start;
+        let (slices, _) = two_slices(frozen);
+        assert_eq!(look(&slices, frozen), ([false, false], 0));
     }
 }

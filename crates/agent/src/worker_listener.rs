@@ -40,6 +40,7 @@ pub fn open(socket: &str) -> io::Result<std::os::unix::net::UnixListener> {
 pub async fn admit(
     door: UnixListener,
     host: HostId,
+    workers: u32,
     heap: Arc<Heap>,
     doorbell: Arc<Doorbell>,
     event_sender: EventSender,
@@ -59,7 +60,9 @@ pub async fn admit(
         serial += 1;
         match accepted {
             Ok((stream, _)) => drop(tokio::spawn(async move {
-                if let Err(error) = serve(stream, WorkerId { host, serial }, &heap, &doorbell, &event_sender).await {
+                if let Err(error) =
+                    serve(stream, WorkerId { host, serial }, workers, &heap, &doorbell, &event_sender).await
+                {
                     tracing::warn!("turned a local process away: {error}");
                 }
             })),
@@ -83,12 +86,13 @@ fn check_user(stream: &UnixStream) -> io::Result<()> {
 async fn serve(
     stream: UnixStream,
     worker: WorkerId,
+    workers: u32,
     heap: &Heap,
     doorbell: &Doorbell,
     event_sender: &EventSender,
 ) -> io::Result<()> {
     let peer = stream.peer_cred()?;
-    let arena = Arc::new(Arena::create()?);
+    let arena = Arc::new(Arena::for_one_of(workers)?);
     let status = Arc::new(StatusPage::create()?);
     let (files, mut space) = (
         [heap.file(), arena.memory().file(), status.file(), doorbell.file()],

@@ -92,7 +92,7 @@ impl Drop for PinnableBlock {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::shm::{Arena, SLICES};
+    use crate::shm::Arena;
 
     #[test]
     fn of_an_arena_only_the_tensors_may_be_pinned_and_at_other_addresses() {
@@ -100,7 +100,7 @@ mod tests {
         let arena = Arena::open(agents.memory().file().try_clone_to_owned().unwrap()).unwrap();
         let base = arena.memory().base().addr().get();
         let block_at = |offset: u64| PinnableBlock::around(base + offset as usize).unwrap();
-        assert!(block_at(0).is_none() && block_at(SLICES.start).is_none());
+        assert!(block_at(0).is_none() && block_at(ARENA_TENSORS.end).is_none());
         let block = block_at(ARENA_TENSORS.start + 5).unwrap();
         assert_eq!((block.original.start - base, block.is_writable), (ARENA_TENSORS.start as usize, true));
         assert_ne!(block.address, block.original.start);

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -32,9 +32,10 @@ const MADV_COLLAPSE: libc::c_int = 25;
 pub const HEAP_BYTES: u64 = 1 << 40;
 /// After the header come the queue of submissions, their tensors, and slices of the state on their way to disk.
 const QUEUE: Range<u64> = 4096..ARENA_TENSORS.start;
-pub const SLICES: Range<u64> = ARENA_TENSORS.end..2 * ARENA_TENSORS.end;
-/// Where slices for joiners go.
-pub const FROZEN: Range<u64> = SLICES.end..3 * ARENA_TENSORS.end;
+/// The room for the slices of one snapshot, which on a lone worker are its whole state. An arena has two such rooms.
+pub(crate) const SLICE_ROOM: RangeInclusive<u64> = 64 << 30..=1 << 40;
+/// The agent maps all its workers' arenas, and has 128 TiB of addresses. So many are shared out for each kind of room.
+const HOSTS_SLICE_ROOM: u64 = 8 << 40;
 
 /// Mappings are placed upwards from here, far from the addresses that anything else is given. The kernel would place
 /// them downwards, and the part of each that outlives it would then leave a gap that is just too small for the next.
@@ -278,19 +279,37 @@ impl Drop for Arena {
     fn drop(&mut self) {
         // Children that the worker has forked may keep the file long after its death.
         if self.is_original {
-            self.memory.discard(0, FROZEN.end);
+            self.memory.discard(0, self.memory.len);
         }
     }
 }
 
 impl Arena {
+    /// With the least room for slices.
     pub fn create() -> io::Result<Self> {
-        Mapping::create("instep-arena", FROZEN.end).map(|memory| Self { memory, is_original: true })
+        Self::for_one_of(u32::MAX)
+    }
+
+    /// For a host with so many workers. The fewer they are, the more of the state each may have to save.
+    pub fn for_one_of(workers: u32) -> io::Result<Self> {
+        let room = (HOSTS_SLICE_ROOM / u64::from(workers.max(1))).clamp(*SLICE_ROOM.start(), *SLICE_ROOM.end());
+        let len = ARENA_TENSORS.end + 2 * (room / HUGE_PAGE * HUGE_PAGE);
+        Mapping::create("instep-arena", len).map(|memory| Self { memory, is_original: true })
+    }
+
+    /// Where the slices of snapshots go.
+    pub fn slices(&self) -> Range<u64> {
+        ARENA_TENSORS.end..ARENA_TENSORS.end.midpoint(self.memory.len)
+    }
+
+    /// Where slices for joiners go.
+    pub fn frozen(&self) -> Range<u64> {
+        self.slices().end..self.memory.len
     }
 
     pub(crate) fn open(file: OwnedFd) -> io::Result<Self> {
         let mapping = Mapping::open(file, true)?;
-        if mapping.len == FROZEN.end {
+        if mapping.len >= ARENA_TENSORS.end + 2 * SLICE_ROOM.start() {
             pinning::zones().insert(mapping.base.addr().get(), Zone::ArenaTensors);
             Ok(Self { memory: mapping, is_original: false })
         } else {
@@ -443,6 +462,17 @@ mod tests {
             passes
         });
         assert!((0..pages).all(|page| ours.get(page * 4096, 2) == Some(&[0, passes])));
+    }
+
+    #[test]
+    fn a_lone_worker_has_room_for_a_large_state_and_many_workers_fit_their_agent() {
+        let lone = Arena::for_one_of(1).unwrap();
+        let theirs = Arena::open(lone.memory().file().try_clone_to_owned().unwrap()).unwrap();
+        let rooms = [theirs.slices(), theirs.frozen()];
+        assert_eq!(rooms, [lone.slices(), lone.frozen()]);
+        assert!(rooms.iter().all(|room| room.end - room.start == 1 << 40));
+        let arenas = Vec::from_iter((0..100).map(|_| Arena::for_one_of(100).unwrap()));
+        assert!(arenas.iter().all(|arena| arena.frozen().start.is_multiple_of(HUGE_PAGE)));
     }
 
     #[test]
