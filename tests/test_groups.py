@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import instep
+import instep.data
 from harness import INSTEP, log
 from instep import _native
 from instep._process.group import gather
@@ -228,6 +229,22 @@ def test_the_processes_exchange_bytes_before_join_in_the_loop_and_inside_the_job
     assert [event.labels for event in cluster.events("seen")] == [
         ["before", *["load", "loop", "apply", "receipt"] * 2]
     ] * 3
+
+
+def read_shards():
+    sizes = {"global_batch": 12, "micro_batch": 2}
+    data = instep.data.Shards([20] * 3, lambda shard, start: range(20 * shard + start, 20 * (shard + 1)), **sizes)
+    with instep.join({}, id, samples=60, **sizes) as job:
+        for step in job.steps():
+            items = [data[position] for position in step.samples]
+            if step.advance():
+                log("read", items=items)
+
+
+def test_the_processes_read_each_item_of_a_data_set_once(cluster):
+    cluster.coordinator(min_workers=2, patience=60)
+    cluster.finish(*[cluster.host(read_shards, processes=size) for size in (4, 2)])
+    assert sorted(item for each in cluster.events("read") for item in each.items) == list(range(60))
 
 
 def keep_buffers():

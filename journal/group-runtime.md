@@ -1,0 +1,64 @@
+# The runtime's side of a worker with several processes
+
+Status: current.
+
+## The problem
+A model that is sharded over a host's GPUs needs K processes that use `torch.distributed` among themselves. Each was a worker of its own, with a whole model, so FSDP had to be refused.
+The coordinator, the messages between machines and the saved format were not to change. So K processes must act as exactly one worker, and none may ever wait for the job while another waits for it in a collective.
+
+## The design
+| question | answer | where |
+| --- | --- | --- |
+| Who decides? | Process 0, the head, has the only `Worker` machine. That machine decides by timing, so K copies would disagree. | `group/job.rs` |
+| When? | Only at meetings, where every process waits in a call of the job. A plain `submit` may start a snapshot's copy, which in a group would meet a collective. | `group/meeting.rs` |
+| How does the state change? | Each call of the head's replica becomes an order, which every process carries out on its own replica, with the same code. | `group/orders.rs` |
+| Who hands a tensor to the agent? | The last process to submit it, with no meeting, so rounds overlap with the backward pass. | `group/table.rs` |
+| Who is alive? | Each process beats in the arena, and the worker is awake only when all have. | `agent/locals.rs` |
+| What if one ends? | The head leaves the job as soon as a socket hangs up. The launcher kills the rest, and starts all with a new rendezvous. | `agent/processes.rs` |
+
+## Options that were weighed
+**Sockets or shared memory for the meetings.** The plan was a futex in shared memory. A local socket costs two system calls more for each message, but it shows a death at once, carries the files of the heap and the arena, and frames messages of any size.
+A step has about nine round trips: the offer, `advance`, two readings of the state, four hashes and `apply`. With one tensor, the median step took 1.5 ms for a plain worker, 3.0 ms at K = 2 and 3.9 ms at K = 4, on a busy machine. That is about 1% of the main job's step, so the futex was not built.
+
+**Declaring the tensors, or a log.** The plan had the head reserve every gradient as a step begins, and publish each once it had K marks. But the head is in the library only during its own calls, so each tensor would leave one call late, and the core API lets any thread submit any name.
+Now the processes append records to one log in shared memory, and each folds all of them into the same table. The places in the arena follow from the log's order, so nothing is declared.
+
+**The log's lock.** The first was `fcntl`, which the kernel frees when its holder dies. The processes submit in lockstep, so they queued and slept for every tensor. A flag that is spun on, with a sleep that also watches the sockets, replaced it.
+These are medians of one run each from Python, with 300 small tensors, on eight cores of a machine whose load was 55 to 65:
+
+| K | tensors | `fcntl`: a submission | its step | flag: a submission | its step |
+| --- | --- | --- | --- | --- | --- |
+| 2 | copies | 16 µs | 10.7 ms | 5.1 µs | 6.7 ms |
+| 4 | copies | 50 µs | 20.8 ms | 5.6 µs | 7.5 ms |
+| 2 | parts | 33 µs | 15.0 ms | 17 µs | 11.2 ms |
+| 4 | parts | 86 µs | 30.9 ms | 26 µs | 15.5 ms |
+
+A part goes through `step.buffer`, which cost a plain worker 7 to 15 µs in those runs. A plain worker's step with copies took 2.78, 2.79 and 2.94 ms, and 2.68, 3.03 and 2.99 ms before groups, timed in turns.
+
+**A replicated value that differs between processes.** Only the head's copy is hashed and saved. The plan was to spoil the group's hash, so that the job would see a drift. But a job of one group has no second hash, and would commit steps until its first snapshot.
+So the K hashes are compared, and a difference is an error that names the array. If the same blocks had agreed since the last `apply`, the loop has changed them, and the worker is not restarted.
+
+**Which calls are meetings.** Logging from one process is common, so `membership`, `upcoming`, `abort` and `excuse` are none, and some processes may `wait` while the others are in `advance`. The head can't carry a step between meetings, so the membership that came with the last one still holds.
+The end of an evaluation is none either: a process may get there with an error while the others are in a collective.
+
+**A failure inside `apply`.** If all fail alike, the group must stay usable, since a replay beyond the loop's end may fail by right. If one fails, the others may wait for it in a collective. So one that has failed waits 5 s for the rest, and then hangs up.
+
+## What failed
+- The launcher first ended a group only on a failure, or on an exit while the head was in a step. A script that hides the head's `kill -9` passed both, and the followers spun for good. The status page now has a bit for each process that is in the loop.
+- A test of a paused process waited in vain under `--patience 60`, which also covers silence. It now excuses the group for lateness, so that only silence can remove it.
+
+## The room for slices
+A lone worker copies its whole state for a snapshot, and the arena had 64 GiB for that. The agent maps every arena, so 1 TiB for all would not fit its 128 TiB of addresses. The room is now 8 TiB divided by `--workers`, between 64 GiB and 1 TiB.
+The kernel keeps the page tables of every address that was used, so a state goes round only three times its size, or 64 GiB. The placement is tested for 96 GB; no state of that size has been saved.
+
+## How it is checked
+- `group/model.rs` runs the real rulings in every interleaving of two and of three processes that make any calls and may die: 9,124 and 1,052,984 states. It moves the messages itself, so the sockets' code is covered only by real processes.
+- tests/test_groups.py and tests/test_group_faults.py compare groups with one plain process, and kill, pause and hang single processes in the loop, in `apply` and in `on_commit`.
+- The drill forms groups under `fleet.processes_per_worker`, and the check of the promises has the jobs `groups`, `groups_without_a_store` and `single_processes`.
+
+## Limits
+- A mean over processes is rounded before the mean over workers, also one of integers. `mean` counts a group as one worker.
+- A group carries its gradients into a new attempt only at its next meeting, so that step's rounds begin later.
+- The last process to submit combines all K copies of a whole tensor. Large tensors belong in parts.
+- PyTorch's store listens on every interface, although its address is loopback.
+- The stand-ins in Python form no groups.
