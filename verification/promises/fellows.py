@@ -2,13 +2,14 @@
 
 import os
 import time
-from multiprocessing.connection import Client, Listener
+from multiprocessing.connection import Client, Connection, Listener
+from typing import Any
 
 COUNT = int(os.environ["WORLD_SIZE"])
 PROCESS = int(os.environ["RANK"]) if COUNT > 1 else 0
 
 
-def connect():
+def connect() -> "list[Connection[Any, Any]]":
     address = os.environ["MASTER_ADDR"], int(os.environ["MASTER_PORT"])
     while PROCESS > 0:
         try:
@@ -29,7 +30,7 @@ class Lost(BaseException):
     """Another process has ended."""
 
 
-def gather(value):
+def gather(value: Any) -> Any:
     """Every process's value, in process order."""
     try:
         if PROCESS > 0:
@@ -43,15 +44,15 @@ def gather(value):
     return values
 
 
-def heads(value):
+def heads(value: Any) -> Any:
     return gather(value)[0]
 
 
-def joined(items):
+def joined(items: list[int]) -> list[int]:
     return [item for each in gather(items) for item in each]
 
 
-def part(elements):
+def part(elements: int) -> range:
     """Process 1 of three or more has nothing."""
     edges = [0, *(elements * process // COUNT for process in range(1, COUNT)), elements]
     edges[2 : 2 + (COUNT > 2)] = edges[1 : 1 + (COUNT > 2)]
