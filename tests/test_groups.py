@@ -284,7 +284,7 @@ def test_a_step_that_spoils_the_state_is_undone_in_every_process(cluster):
 
 def rest_in_one_process():
     with instep.join({}, id, batch=1, timeout=3) as job:
-        for step in job.steps(3):
+        for step in job.steps():
             if (step.number, job.process) == (1, 1):
                 job.excuse(60)
                 time.sleep(4)
@@ -293,10 +293,13 @@ def rest_in_one_process():
             if step.number == 2:
                 with job.aside():
                     time.sleep(4 * (job.process == 0))
+            if step.number == 3:
+                break
+        time.sleep(4 * (job.process == 0))
         log("end")
 
 
-def test_long_work_of_one_process_is_no_timeout_if_it_is_excused_or_aside(cluster):
+def test_long_work_of_one_process_is_no_timeout_if_it_is_excused_aside_or_after_the_loop(cluster):
     cluster.finish(cluster.host(rest_in_one_process, processes=2))
     assert len(cluster.events("end")) == 2
 

@@ -255,6 +255,13 @@ pub fn note_loop_left() {
     });
 }
 
+/// Whether these processes of our group are known to be outside the loop, where the job doesn't count their time.
+pub(crate) fn are_outside_loop(processes: &[usize]) -> bool {
+    let mut are_outside = false;
+    with_latest(|page| are_outside = processes.iter().all(|process| !page.is_in_loop(*process as u32)));
+    are_outside
+}
+
 fn with_latest(write: impl FnOnce(&StatusPage)) {
     if OWNER.load(SeqCst) == std::process::id()
         && let Some(page) = LATEST.lock().unwrap_or_else(PoisonError::into_inner).as_deref()

@@ -21,7 +21,7 @@ use super::sockets::{self, Inbox, Peer, framed};
 use super::{Place, named};
 use crate::shm::Mapping;
 use crate::wait::{POLL, SPEAK};
-use crate::{Error, Interrupt, Mismatch, Options, Refusal, UserError, tell_user};
+use crate::{Error, Interrupt, Mismatch, Options, Refusal, UserError, status, tell_user};
 
 const MIRROR_BYTES: u64 = 1 << 40;
 /// Of all processes together, so that they fit one frame.
@@ -404,7 +404,7 @@ impl Group {
 
     fn check(&self, patience: &mut Patience, awaited: &[usize]) -> Result<(), Error> {
         let is_heads_turn = self.process() > 0 && self.board.flags().is_head_present.load(SeqCst);
-        let is_excused = is_heads_turn || !self.board.excuse().is_zero();
+        let is_excused = is_heads_turn || !self.board.excuse().is_zero() || status::are_outside_loop(awaited);
         patience.check(&self.place, is_excused, awaited).map_err(|error| self.walk_out(error))
     }
 

@@ -442,8 +442,8 @@ impl<R: Replica> Replica for Head<R> {
         self.local.state.get().unusual_floats()
     }
 
-    /// An `apply` that fails since another process has died says nothing about the step either.
+    /// An `apply` that fails only in a follower, or since one has died, says nothing about the step either.
     fn is_interrupt(&self, error: &UserError) -> bool {
-        self.local.group.breakage().is_some() || self.local.state.get().is_interrupt(error)
+        error.is::<Error>() || self.local.group.breakage().is_some() || self.local.state.get().is_interrupt(error)
     }
 }
