@@ -153,6 +153,7 @@ def test_a_new_store_is_not_said_to_have_every_step_until_it_has(cluster, before
 
 def test_copies_are_repaired_so_a_job_outlives_all_its_first_disks(cluster):
     start(cluster, 2, 1, BUSY, copies=2)
+    cluster.wait_status(lambda status: status["copies"] == 2, "two copies")
     for victim in range(4):
         cluster.hosts[victim].kill()
         shutil.rmtree(cluster.hosts[victim].dir)

@@ -32,8 +32,9 @@ def test_a_move_fails_while_only_a_stopped_host_has_a_kept_step(cluster):
     cluster.coordinator(keep_every=50, copies=1, patience=30)
     first = cluster.host(train, args={"compute_s": 0.02})
     cluster.wait_committed(101)
-    cluster.host(train, args={"compute_s": 0.1})
-    joined = cluster.wait_members(2)["agreed"]
+    # Two survivors confirm each other's result, even if the first host is lost before it has reported its hash.
+    cluster.host(train, 2, {"compute_s": 0.1})
+    joined = cluster.wait_members(3)["agreed"]
     cluster.wait_committed(joined + 3)
     kill(first)
     result = cluster.attempt("store", url := cluster.store())
