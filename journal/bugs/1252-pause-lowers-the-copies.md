@@ -1,6 +1,6 @@
 # A pause lowers the number of copies
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent review of saved data. It was also known as KL9.
 
@@ -22,6 +22,16 @@ A host that returns keeps its older snapshot until the newest has all its copies
 
 **Cost.** With the default three copies, a job of five or more hosts that is left with two in silence commits nothing for 40 s, unless a host comes. After that, or once the others' links have closed, it is a job of two hosts, and `survives` says so.
 
-**One later failure is not traced.** In one whole run of the tests, the second case found that the returning host had lost a file of its old snapshot, and that its disk could not be exported. The other two hosts had the job, so no step was lost.
-It had passed in three whole runs under more load, and the 20 runs that ended while looking for the cause passed too. The logs don't say why a state is released. By reading, either the host's 250 MB were short of room for another snapshot, which the rule allows,
-or the leader judged the copies before it counted the returning host. Both conditions are those of 594fb2cb. The next step is to log the reason in `last_state::may_leave_disk`.
+**One later failure.** In one whole run of the tests, the second case found that the returning host had lost a file of its old snapshot. The other two hosts had the job, so no step was lost.
+We suspected the leader's rule. The simulator showed another cause at its first try: a host kept its older state only when a leader *welcomed* it. The leader closes a silent link after 10 s, and before that a host that wakes
+just reads the entries that have waited on its link. It then trimmed by the new record like any other host. So the scenario passes only if the new snapshot takes long enough to come, which we infer and did not see in its logs.
+
+A host now also keeps its state when a record on an unbroken link names a snapshot that lacks its disk and has fewer copies than the one before (`Witness::keep_safer_state`). Three ways in which the leader released that state early are closed too:
+
+| the leader took | for | now |
+| --- | --- | --- |
+| a disk whose write had hung for 5 s | one that needs room | Only a refused write counts, since no deletion ends a hang. The script met this next. |
+| the room that was left while the new snapshot was being written | the room for that snapshot | It is not judged meanwhile. |
+| a host that could not reach the others yet | one that needs no copy | It waits until it counts, or until there are `--copies` copies without it. |
+
+The tests are `a_host_that_returns_from_a_pause_keeps_its_state_until_it_has_another` in `older_states.rs`, and those of `retention/last_state.rs`.

@@ -66,7 +66,10 @@ impl Host {
                 }
                 match entry.body {
                     Body::Agree { .. } => self.check_paces(),
-                    Body::Commit(_) => self.witness.follow(&mut self.cx),
+                    Body::Commit(_) => {
+                        self.witness.keep_safer_state(&mut self.cx);
+                        self.witness.follow(&mut self.cx);
+                    }
                     _ => {}
                 }
                 self.follow_record();

@@ -37,6 +37,7 @@ impl Host {
             has_earlier_copies: self.earlier_copies.confirm(self.cx.id(), &self.cx.job.commit),
             keeps_disk_for: self.keep_mark.acknowledged(&self.cx),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
+            is_disk_hung: self.cx.disk.is_hung(self.cx.now),
             disk_room: self.cx.disk.room,
             budget: self.cx.budget,
             unreached: self.copying.unreached(&self.cx),

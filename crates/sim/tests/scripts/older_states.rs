@@ -135,3 +135,27 @@ fn the_job_names_that_room_and_an_operator_may_give_the_older_state_up() {
         job.settle();
     });
 }
+
+#[test]
+fn a_host_that_returns_from_a_pause_keeps_its_state_until_it_has_another() {
+    for pause_s in [1, 2, 4, 8, 15] {
+        Setup { state_bytes: 1 << 10, timings: 6, ..Setup::default() }.play(|job| {
+            run_to_a_snapshot(job);
+            let pause = job.pause_host(2);
+            let old = job.disk(2).record.clone().expect("it has a record");
+            let has_old_state = |job: &Script| old.needed().all(|piece| job.disk(2).pieces.contains_key(&piece.key));
+            job.run_for(secs(pause_s));
+            replace_the_snapshot(job);
+            let writes = job.hold(|it| {
+                matches!(
+                    it,
+                    Request::WritePieces { host: 2, is_log: false } | Request::WriteCopy { host: 2, is_log: false }
+                )
+            });
+            job.end(pause);
+            job.expect_throughout(secs(4), "the disk has a whole state", has_old_state);
+            job.release(writes);
+            job.run_until("the old state has gone", |job| !has_old_state(job));
+        });
+    }
+}

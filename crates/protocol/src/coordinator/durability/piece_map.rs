@@ -188,6 +188,19 @@ pub fn lacks_a_piece(cx: &Context, counting: Counting) -> bool {
     !PieceMap::of(cx, counting).can_rebuild(&cx.job.commit)
 }
 
+/// Whether the job has saved no snapshot in its present place, and the hosts that are here have brought its state along.
+pub fn is_only_on_disks(cx: &Context) -> bool {
+    cx.committed.releases_before().is_none() && !lacks_a_piece(cx, Counting::Heard)
+}
+
+/// Whether the store, or else the disks that are here, may lack a piece, so that a worker's state must be saved before it goes.
+pub fn is_state_only_in_memory(cx: &Context) -> bool {
+    match cx.job.commit.store {
+        Some(_) => cx.store_health.has_faults(),
+        None => lacks_a_piece(cx, Counting::Writers),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;

@@ -12,7 +12,7 @@ use crate::commit::{CommitRecord, RecordId};
 use crate::host::{Action, Context, DiskContents};
 use crate::lineage::Ballot;
 use crate::message::{Inquiry, Inventory, Promise, ToLeader};
-use crate::piece::PieceKey;
+use crate::piece::{PieceKey, Replicas, is_on_disk};
 use crate::{JobId, Step};
 
 /// A disk that has not taken a promise by then doesn't hold up a starting leader. It then counts as an old disk would.
@@ -137,6 +137,19 @@ impl Witness {
         {
             self.older = Some(old.clone());
             cx.out.push_back(Action::KeepOlderRecord(self.older.clone()));
+        }
+    }
+
+    /// The same for a record that follows on an unbroken link, as after a short pause, if its snapshot was saved without this
+    /// disk and has fewer copies than the one before.
+    pub fn keep_safer_state(&mut self, cx: &mut Context) {
+        let (commit, disk) = (&cx.job.commit, cx.id().disk);
+        let old = self.newest.as_ref().and_then(|record| record.snapshot.as_ref());
+        let Some((old, new)) = old.zip(commit.snapshot.as_ref()).filter(|(old, new)| old.id != new.id) else { return };
+        let copies_before = old.replicas.iter().map(|hosts| hosts.len()).min().unwrap_or(0);
+        let is_less_safe = |hosts: &Replicas| hosts.len() < copies_before && !is_on_disk(hosts, disk);
+        if commit.store.is_none() && new.replicas.iter().any(is_less_safe) {
+            self.keep_older_state(cx);
         }
     }
 

@@ -385,7 +385,7 @@ impl Deleter {
 
     /// Has the host delete the snapshots in its last heartbeat that were given up, and a state that it no longer has to keep.
     pub fn discard_abandoned(&self, cx: &mut Context, host: HostId, saving: &[u64]) {
-        if last_state::may_leave_disk(cx, host) {
+        if last_state::may_leave_disk(cx, host, saving) {
             cx.send(host, ToHost::ReleaseOlderState);
         }
         let abandoned = abandoned_snapshots(cx, host, self.wanted(cx, saving));
