@@ -39,6 +39,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Herds: many hosts that need the state at once](herds.md)
 - [Histories that no design can tell apart](indistinguishable-histories.md)
 - [Joiners from the members' memory](joiners-from-memory.md)
+- [No worker drops what may be the only copy](keeping-the-only-copy.md)
 - [Keeping exactly every Nth step](kept-steps.md)
 - [Lanes: the all-reduce of large steps](lanes.md)
 - [Steps of a gigabyte](large-steps.md)

@@ -2,12 +2,13 @@
 
 import os
 import signal
+import time
 
 import numpy as np
 import pytest
 
 import instep
-from harness import await_flag, local_rank, log
+from harness import await_flag, flagged, host_name, local_rank, log
 
 FAULTY_STEP, LAST = 5, 20
 
@@ -120,3 +121,37 @@ def test_a_job_can_be_exported_if_its_healthy_survivor_leaves_by_break(cluster):
     cluster.host(count_and_break, 2).wait()
     result = cluster.command("export", "--out", cluster.dir / "state.safetensors", "--store", store)
     assert f"exported step {FAULTY_STEP} " in result.stdout + result.stderr
+
+
+def count_until_the_first_host_hangs():
+    # So large a state gets no new snapshot soon, and the first is on the first host's disk alone.
+    state = {"count": np.zeros(4), "ballast": np.zeros(4 << 20)}
+
+    def apply(update):
+        state["count"] += 1
+        if host_name() == "host-0" and flagged("hang") and not flagged("go on"):
+            log("hangs", step=update.step)
+            await_flag("go on")
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps():
+            time.sleep(0.05)
+            step.commit()
+
+
+def test_a_move_fails_at_once_and_names_the_wait_if_nothing_can_check_the_survivor(cluster):
+    cluster.coordinator(copies=1, patience=600)
+    first = cluster.host(count_until_the_first_host_hangs)
+    cluster.wait_committed(1)
+    cluster.host(count_until_the_first_host_hangs)
+    cluster.wait_committed(cluster.wait_members(2)["agreed"] + 2)
+    cluster.flag("hang")
+    step = cluster.wait_events("hangs")[0].step
+    first.kill()
+    result = cluster.attempt("store", url := cluster.store())
+    assert result.returncode == 1 and f"only one member has hashed the result of step {step}" in result.stderr
+
+    cluster.flag("go on")
+    first.start()
+    cluster.wait_committed(step + 1)
+    cluster.operate("store", url)

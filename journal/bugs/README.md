@@ -8,7 +8,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 ## Open, or partly fixed
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
 - [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
-- [A pause lowers the number of copies](1252-pause-lowers-the-copies.md)
 - [One paused host lowers the number of lost disks that a job survives by itself](2501-one-paused-host-lowers-the-quorum.md)
 - [Preemptions keep a job at a kept step for ever](2502-preemptions-during-a-kept-step.md)
 - [A cover stays in the program's table](3301-cover-stays-in-the-programs-table.md)
@@ -213,6 +212,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A host with a notice waited for a read of the whole store](1207-notice-waits-for-a-read-of-the-store.md)
 - [A notice in the last step gave the exit code of a preemption](1208-notice-in-the-last-step.md)
 - [A truncated put gets a receipt](1251-truncated-put.md)
+- [A pause lowers the number of copies](1252-pause-lowers-the-copies.md)
 - [Hosts take the last copies away and exit with 0](1253-last-copies-leave-with-exit-code-0.md)
 - [An unreadable record passes for an older one](1254-unreadable-record.md)
 - [A running host's deleted files count as copies](1255-deleted-files-count-as-copies.md)

@@ -30,10 +30,11 @@ At first the survivor was believed, with a warning. These ways out were consider
 
 **The operator decides.** A wait costs time and says what ends it, while a wrong model is silent. So the survivor's hash proves only a reserve, and the job waits for the saved data, for a second hash or for `instep recover --accept-data-loss`,
 which says that the state is unverified and loses no step. The survivor's host keeps trying to read, so a store whose reads only stall needs no operator. The workers' `timeout` doesn't run meanwhile.
-A reserve may now be in a store too, or a damaged store and a notice to the survivor would lose the job during that wait. The acceptance lasts for the term that the command begins: if that leader is lost before the hash is saved, the command is needed again.
+A reserve may now be in a store too, or a damaged store and a notice to the survivor would lose the job during that wait. The ledger [keeps the acceptance](../keeping-the-only-copy.md) for later leaders.
 This replaced [the wait for hosts that restart](survivor-believed-although-the-hosts-return.md), with its timer and its guess at which disks were about to return.
 
 Taking a finished trial read as proof of the saved data, even while the store or the other disks lack a piece, was tried and undone. A survivor that had left its loop was then told to replay, could not, and saved nothing.
+It [now counts](../keeping-the-only-copy.md) in a job with a store, for a survivor that stays in its loop.
 Where this page says "believed" below, read "its hash proves a reserve".
 
 **A survivor whose host leaves.** Without a store, the pieces on the survivor's own host used to count as missing once that host said goodbye or was killed. So a notice or a kill during the [wait for a slow replacement](healthy-lone-survivor-reloads.md)

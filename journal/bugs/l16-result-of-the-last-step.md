@@ -31,7 +31,7 @@ That state is now in doubt, like a disputed one (`host/workers/doubt.rs`), and i
 it becomes a reserve, and the job waits as above (`so_does_that_of_a_spare_with_a_large_state`, which fails without the fix). No saved type and no message changed.
 
 Counting it as a lone replay at once would have been shorter. But its last few steps have met no saved hash, so two spares with the same fault could confirm each other while a reload would show that fault. Now they can only if the data is out of reach.
-The leader believes a lone replay of a step that had one member, or after a loop's change to the state. An unchecked state is therefore still dropped at once in those two cases, which docs/limitations.md lists.
+The leader believes a lone replay of a step that had one member, or after a loop's change to the state. An unchecked state was therefore dropped at once in those two cases, until [one rule](../keeping-the-only-copy.md) covered them too.
 
 An independent test also found that a sole survivor waited for `instep recover` on a sound store, from `instep store` until the next snapshot. Any snapshot of an earlier generation counted as lost. With a store it now counts once it has been looked up
 (`nor_does_it_if_the_snapshot_is_from_before_a_move_to_that_store`).

@@ -202,7 +202,7 @@ The three jobs that need 759261fb ran beside it with the same seed. **No committ
 
 D7 yielded twelve times: nine for a sole survivor, and three for the replacement of one.
 
-**`kept_steps_move` broke D108, and that is open.** The job moved from the disks to a store at step 321. The new term logged five objects as lost in that store, and three answers of status within 0.3 s listed 0, 1 and 15 of the 16 kept steps.
+**`kept_steps_move` broke D108, which has [since been fixed](../keeping-the-only-copy.md#kept-steps-during-a-move).** The job moved from the disks to a store at step 321. The new term logged five objects as lost in that store, and three answers of status within 0.3 s listed 0, 1 and 15 of the 16 kept steps.
 They warned that the store lacked a part of the others. The disks had them all, and the hosts were just copying them. All 16 were listed again afterwards, and the job went on after every disk was then emptied.
 The judge was not changed, and the job was not run again. Whether 594fb2cb does the same was not tried.
 

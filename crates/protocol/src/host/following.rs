@@ -65,6 +65,7 @@ impl Host {
             ages: self.ages.report(),
             applied: self.workers.values().filter_map(Worker::applied).max(),
             has_state_in_doubt: self.workers.values().any(Worker::is_in_doubt),
+            has_unchecked_state: self.workers.values().any(|worker| worker.has_kept_unchecked_state(&self.cx)),
             has_workers: (self.starting > 0 && !self.is_attached_to)
                 || self.workers.values().any(|worker| !worker.is_given_up()),
             is_resuming: self.workers.values().any(Worker::is_resuming),

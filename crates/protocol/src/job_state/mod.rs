@@ -124,6 +124,9 @@ pub struct JobState {
     /// computation, so it is confirmed if it has one of these hashes.
     #[serde(default)]
     pub dropped_replays: Vec<Replay>,
+    /// The agreed attempt whose result `instep recover` has accepted, even if only one worker has hashed it.
+    #[serde(default)]
+    pub accepted_result: Option<AttemptId>,
     pub stopped: bool,
     /// The members have reached the end of their loop. Another loop, or another run, may take further steps.
     pub finished: bool,

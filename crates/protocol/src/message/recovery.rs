@@ -80,6 +80,8 @@ pub struct Inventory {
     pub applied: Option<Step>,
     /// As in `Roster`.
     pub has_state_in_doubt: bool,
+    /// It has a worker that `Roster::unchecked` would list.
+    pub has_unchecked_state: bool,
     /// It has a worker, or is starting one, that has not been given up.
     pub has_workers: bool,
     /// As in `Roster`.

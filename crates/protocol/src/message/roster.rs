@@ -46,6 +46,8 @@ pub struct Roster {
     pub stranded: Vec<Serial>,
     /// A worker must replay the newest step, and keeps its state until the host has read the saved data.
     pub has_state_in_doubt: bool,
+    /// Workers with a replay of the newest step that no hash has checked. They keep it, since the saved data is out of reach.
+    pub unchecked: Vec<Serial>,
     /// Workers that are no members, and have stopped applying what they are sent.
     pub stalled: Vec<Serial>,
     /// How far a worker got that has been given up, because each of its replays failed a saved hash.
@@ -119,4 +121,6 @@ pub struct Exempt {
     /// The agreed attempt after which the state was changed.
     pub after: AttemptId,
     pub workers: BTreeSet<Serial>,
+    /// The newest step in a state here that lacks the change, since its worker has not taken that step. It could be saved.
+    pub unchanged_state: Option<Step>,
 }

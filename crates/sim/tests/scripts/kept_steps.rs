@@ -337,3 +337,20 @@ fn the_last_step_is_listed_only_while_the_store_has_it() {
         assert!(is_in_store(job, job.ledger().commit.kept.of_step(last.step).unwrap()));
     });
 }
+
+#[test]
+fn status_lists_every_kept_step_while_they_move_from_the_disks_to_a_store() {
+    for steps in [100, 102] {
+        Setup { store_delay: ms(50), ..setup(false) }.play(|job| {
+            job.run_until_committed(steps + 1);
+            let (before, url) = (job.status().kept, job.new_store().url());
+            job.begin_decision(DecisionKind::Store(Some(url)), false);
+            job.expect_throughout(secs(5), "all are listed, without a warning", |job| {
+                let status = job.status();
+                status.kept.starts_with(&before) && status.warnings.is_empty()
+            });
+            assert!(matches!(job.await_decision(), Answer::Done(_)));
+            assert!(!job.has_logged("lacks part of the kept step") && !job.has_logged("lost in the store"));
+        });
+    }
+}

@@ -1694,3 +1694,82 @@ fn a_learner_that_has_given_no_hash_keeps_its_replay_when_the_lost_survivor_is_t
         assert_eq!(loads(job), before + 1);
     });
 }
+
+#[test]
+fn a_survivor_whose_disk_has_what_the_store_has_lost_needs_no_operator() {
+    for (drifts, finish) in [(false, Finish::Commit), (true, Finish::Commit), (true, Finish::Advance)] {
+        Setup { finish, ..with_store(2) }.play(|job| {
+            apply_unconfirmed(job, drifts);
+            let pieces = job.disk(1).pieces.clone();
+            job.kill_host(1);
+            job.damage_disk(0, |disk| disk.pieces.extend(pieces));
+            let object = job.ledger().commit.needed().next().expect("there is a snapshot").object;
+            job.damage_store(|store| drop(store.objects.remove(&object)));
+            let reads = job.hold(|request| matches!(request, Request::Fetch { .. }));
+            job.run_until("the loss is found", |job| job.has_logged("a new snapshot will replace"));
+            job.run_for(secs(1));
+            job.release(reads);
+            job.run_until_committed(9);
+            assert_eq!(job.count("drifts healed"), drifts.into());
+        });
+    }
+}
+
+#[test]
+fn status_names_the_unconfirmed_state_of_a_survivor_that_was_admitted_again() {
+    with_store(2).play(|job| {
+        apply_unconfirmed(job, false);
+        job.lose_disk(1);
+        let pause = job.pause_host(0);
+        job.damage_store(|store| store.objects.clear());
+        job.damage_disk(0, |disk| disk.pieces.clear());
+        job.start_host(1);
+        job.kill_coordinator(0);
+        job.start_coordinator(0);
+        job.run_until("no member is left", |job| job.ledger().membership.is_empty());
+        job.end(pause);
+        job.run_for(secs(10));
+        job.expect_throughout(secs(10), "status names it", |job| {
+            job.waiting_for().contains("only one member has hashed")
+        });
+        job.accept_unverified_state();
+        job.run_until_committed(9);
+    });
+}
+
+#[test]
+fn a_move_fails_and_names_the_wait_if_a_survivor_needs_an_operator() {
+    for delay in [0, 5_000] {
+        Setup { store: false, copies: 1, ..with_store(2) }.play(|job| {
+            apply_unconfirmed(job, false);
+            kill_the_others(job, 2);
+            job.run_for(ms(delay));
+            let (url, began) = (job.new_store().url(), job.now());
+            let answer = format!("{:?}", job.decide(DecisionKind::Store(Some(url.clone())), false));
+            assert!(!answer.starts_with("Done") && answer.contains("only one member has hashed"), "{answer}");
+            assert!(job.now() < began + secs(10));
+
+            job.start_host(1);
+            job.run_until_committed(9);
+            let answer = format!("{:?}", job.decide(DecisionKind::Store(Some(url)), false));
+            assert!(answer.starts_with("Done"), "{answer}");
+        });
+    }
+}
+
+#[test]
+fn a_move_needs_no_operator_if_the_survivors_disk_has_every_piece() {
+    for drifts in [false, true] {
+        Setup { store: false, ..with_store(2) }.play(|job| {
+            apply_unconfirmed(job, drifts);
+            kill_the_others(job, 2);
+            let url = job.new_store().url();
+            job.begin_decision(DecisionKind::Store(Some(url)), false);
+            job.run_for(secs(1));
+            job.start_host(1);
+            let answer = format!("{:?}", job.await_decision());
+            assert!(answer.starts_with("Done"), "{answer}");
+            job.run_until_committed(9);
+        });
+    }
+}

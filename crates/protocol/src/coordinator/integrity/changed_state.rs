@@ -9,7 +9,7 @@
 //! | --- | --- |
 //! | is a member | the job goes on as usual, and others may join |
 //! | is alive or paused, but no member | the others are kept out of the membership, and wait for it |
-//! | exists nowhere | every worker gets the error, also those that come later |
+//! | exists nowhere | every worker gets the error, also those that come later. A spare that may have the only copy of the state first saves it |
 //!
 //! Some mistakes, such as a GAN's, show only after several steps of one process. Having taken the last step then exempts nobody.
 //! A first try that ends before step 1 is handled in the same way. `host/workers/first_try.rs` says who is exempt then.
@@ -20,11 +20,12 @@ use std::time::Duration;
 use super::first_state::LateHosts;
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::durability::piece_map::is_state_only_in_memory;
 use crate::coordinator::shared::fleet::Peer;
 use crate::job_state::Body;
 use crate::membership::Proposal;
 use crate::message::ToHost;
-use crate::{AttemptId, HostId, Serial, WorkerId};
+use crate::{AttemptId, HostId, Serial, Time, WorkerId};
 
 /// The error ends a host's run for good, so a silent host that may have an exempt worker is waited for this long.
 const LONGEST_PAUSE: Duration = ms(35_000);
@@ -37,6 +38,8 @@ pub struct ChangedState {
     reported_wrong: Option<AttemptId>,
     /// The workers that are alive and have been sent the error.
     told: BTreeSet<WorkerId>,
+    /// Since when no member has been left.
+    memberless_since: Option<Time>,
     late_hosts: LateHosts,
 }
 
@@ -77,6 +80,7 @@ impl ChangedState {
         }
         if !is_blocking(cx) || cx.job.is_over() {
             self.told.clear();
+            self.memberless_since = None;
             return None;
         }
         let members = &cx.job.membership;
@@ -88,9 +92,12 @@ impl ChangedState {
             let (leave, reason) = (members.workers().collect(), cause(cx));
             return Some(Body::Propose(Proposal { changes: cx.job.epoch(), leave, reason, ..Proposal::default() }));
         }
+        let since = *self.memberless_since.get_or_insert(cx.now);
         let may_have_exempt = |host| exempt_on(cx, host).is_none_or(|exempt| !exempt.is_empty());
         let may_return = |peer: &&Peer| peer.roster.is_some() && cx.since(peer.heard) < LONGEST_PAUSE;
-        if cx.fleet.iter().filter(may_return).any(|peer| may_have_exempt(peer.info().id)) {
+        if cx.fleet.iter().filter(may_return).any(|peer| may_have_exempt(peer.info().id))
+            || may_end_last_copy(cx, since)
+        {
             return None;
         }
         let mut alive = BTreeSet::new();
@@ -104,6 +111,21 @@ impl ChangedState {
         self.told = alive;
         None
     }
+}
+
+/// Whether the error would end a worker whose state may be the only copy. Only what the store or the hosts have
+/// shown `since` the members went can rule that out.
+fn may_end_last_copy(cx: &Context, since: Time) -> bool {
+    let reserved = cx.job.reserve.as_ref().map(|reserve| reserve.snapshot.step);
+    let is_unknown = match cx.job.commit.store {
+        Some(_) => cx.store_health.last_listing().is_none_or(|listing| listing.at < since),
+        None => cx.fleet.heard(cx.now).any(|peer| peer.heard <= since),
+    };
+    cx.fleet.awake(cx.now).any(|(_, roster)| {
+        let is_unchecked = roster.has_state_in_doubt || !roster.unchecked.is_empty();
+        let is_unsaved = roster.exempt.as_ref().is_some_and(|exempt| exempt.unchanged_state > reserved);
+        is_unsaved && (is_unchecked || is_unknown || is_state_only_in_memory(cx))
+    })
 }
 
 /// The host's exempt workers. `None` if it has not heard of the change yet.

@@ -1,4 +1,5 @@
 //! A lone replay: the result of a step with several members, as one worker has replayed it, when no hash of it is saved.
+//! The same goes for any step if the worker has skipped the earlier steps' hashes, and [can't load the state again](crate::message::Roster::unchecked).
 //!
 //! A passing fault may have struck that replay, so no step and no snapshot rests on it until two computations agree.
 //! See journal/bugs/l16-result-of-the-last-step.md.
@@ -16,7 +17,7 @@ use super::unconfirmed_result::{TrialRead, is_beyond_rebuilding};
 use crate::coordinator::Context;
 use crate::coordinator::shared::moving::FailedDownloads;
 use crate::job_state::{Dispute, JobState, Replay};
-use crate::{AttemptId, HostId};
+use crate::{AttemptId, HostId, WorkerId};
 
 /// The check of the newest step's lone replay.
 #[derive(Clone, Debug, Default)]
@@ -39,8 +40,13 @@ pub struct Doubt {
 }
 
 impl LoneReplay {
-    /// Whether a replay needs a second computation with the same result.
-    pub fn is_checked(job: &JobState) -> bool {
+    /// Whether this worker's replay needs a second computation with the same result.
+    pub fn is_checked(cx: &Context, worker: WorkerId) -> bool {
+        let job = &cx.job;
+        let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
+        if roster.is_some_and(|roster| roster.unchecked.contains(&worker.serial)) {
+            return true;
+        }
         let does_replay_decide = job.dispute == Dispute::None || job.must_replay();
         // Loading the state again would drop a loop's change in silence.
         does_replay_decide && !job.has_changed_state() && job.had_several_members()

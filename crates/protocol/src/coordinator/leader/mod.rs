@@ -91,7 +91,7 @@ impl Leader {
             mismatch_check: MismatchCheck::default(),
             detector: FailureDetector::new(began, cx.now),
             thin_lines: ThinLines::default(),
-            result_hashes: ResultHashes::new(cx, start.outcome.is_some()),
+            result_hashes: ResultHashes::new(cx),
             changed_state: ChangedState::default(),
             must_replay: cx.job.must_replay(),
             replays: Replays::default(),

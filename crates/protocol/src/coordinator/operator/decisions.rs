@@ -70,6 +70,18 @@ fn answer_to_move(cx: &Context, leader: &LeaderView, decision: &Decision, report
     }
 }
 
+/// The answer to an `instep store` that needs a new snapshot, if none can be committed before an operator has acted.
+fn answer_to_stuck_move(cx: &Context, leader: &LeaderView, has_moved: bool) -> Option<Answer> {
+    let reason = leader.result_hashes.wait_for_operator(cx)?.reason;
+    let wait = format!("the job waits for {reason}\nhint: end that wait, and run this command again");
+    Some(match has_moved {
+        true => Answer::Incomplete(format!(
+            "the new place lacks the job's state. Keep the hosts' disks and any old store, since {wait}"
+        )),
+        false => Answer::Refused(format!("nothing was moved, since {wait}")),
+    })
+}
+
 /// Whether the job has left its store for a single disk, and has no running member that would make a second copy later.
 ///
 /// That happens if the first host to return saves the last snapshot by itself.
@@ -120,7 +132,9 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
         return Outcome::Answer(match &view.role {
             RoleView::Standby if is_moved => Answer::NotLeader(view.leader_address(cx)),
             RoleView::Recovering(_) if is_moved => Answer::Waiting("the leader".into()),
-            RoleView::Leading(_) if is_moved && !is_new_place_filled(cx) => Answer::Waiting(NEW_SNAPSHOT.into()),
+            RoleView::Leading(leader) if is_moved && !is_new_place_filled(cx) => {
+                answer_to_stuck_move(cx, leader, true).unwrap_or(Answer::Waiting(NEW_SNAPSHOT.into()))
+            }
             RoleView::Leading(leader) if is_moved && leader.durability.awaits_kept_steps(cx) => {
                 Answer::Waiting(KEPT_STEPS.into())
             }
@@ -193,8 +207,13 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
             } else if lacks_kept {
                 awaited = KEPT_STEPS;
             }
+            let stuck = leader.filter(|_| !is_new_place_filled(cx) && !is_store_failing);
             (is_new_place_filled(cx) && !lacks_a_copy && !lacks_kept && is_checked && !is_changing && !is_store_failing)
                 .then_some(Answer::Done(done))
+                .or_else(|| answer_to_stuck_move(cx, stuck?, true))
+        }
+        (DecisionKind::Store(_), _, Some(_)) if !is_store_failing => {
+            leader.filter(|it| !it.durability.is_closing_store()).and_then(|it| answer_to_stuck_move(cx, it, false))
         }
         (DecisionKind::Recover, ..) if is_whole => Some(Answer::Done(report_of_whole_job(cx, decision))),
         _ => None,

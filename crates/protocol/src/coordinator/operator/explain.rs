@@ -152,7 +152,7 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
             Some(holdup)
         }
         // The saved data is missing, but no step need be given up.
-        RoleView::Leading(leader) if leader.result_hashes.is_replay_unaccepted(&cx.job) => awaited(cx, leader),
+        RoleView::Leading(leader) if leader.result_hashes.is_unaccepted_state_here(cx) => awaited(cx, leader),
         RoleView::Leading(leader) => match leader.failed_downloads.holdup(cx).filter(|_| !members::has_state(cx)) {
             Some(holdup) => Some(holdup),
             None if are_all_lost(cx, leader) => Some(Holdup {

@@ -113,7 +113,7 @@ impl Recovery {
             )
         });
         let notes =
-            retried + &self.describe_contest(cx).unwrap_or_else(|| describe_unconfirmed(cx).unwrap_or_default());
+            retried + &self.describe_contest(cx).unwrap_or_else(|| self.describe_unconfirmed(cx).unwrap_or_default());
         let describe = |is_accepted| {
             // Once it is done, the leader says which of them were left behind.
             let at_risk = if is_accepted { String::new() } else { loss.describe_kept_steps() };
@@ -215,6 +215,20 @@ impl Recovery {
             "With --accept-data-loss, those that are still running are believed."
         };
         Some(format!("\nWorkers have had different hashes of the result of step {}. {outcome}", cx.job.agreed))
+    }
+
+    /// The command also ends the wait for a second hash of a sole survivor's result, or of a lone replay.
+    fn describe_unconfirmed(&self, cx: &Context) -> Option<String> {
+        let job = &cx.job;
+        let is_unconfirmed = job.wants_second_opinion() || job.must_replay();
+        let is_left = !job.membership.is_empty() || job.reserve.is_some();
+        ((is_unconfirmed && is_left) || self.answers.values().any(|it| it.has_unchecked_state)).then(|| {
+            format!(
+                "\nNo second worker has confirmed the result of step {}. If the saved data can't check it, \
+                 --accept-data-loss takes the state that is left as it is, unverified.",
+                job.agreed
+            )
+        })
     }
 
     /// Whether a worker is there that may replay what others could not. Steps that are whole are not given up meanwhile.
@@ -340,18 +354,6 @@ impl Recovery {
         best.is_unreplayable = limit.is_some() && best.kept >= limit && best.kept < chosen.state();
         Ok(best)
     }
-}
-
-/// The command also ends the wait for a second hash of a sole survivor's result, or of a lone replay.
-fn describe_unconfirmed(cx: &Context) -> Option<String> {
-    let is_unconfirmed = cx.job.wants_second_opinion() || cx.job.must_replay();
-    (is_unconfirmed && (!cx.job.membership.is_empty() || cx.job.reserve.is_some())).then(|| {
-        format!(
-            "\nNo second worker has confirmed the result of step {}. If the saved data can't check it, --accept-data-loss \
-             takes the state that is left as it is, unverified.",
-            cx.job.agreed
-        )
-    })
 }
 
 /// The last step of `chosen` that could be replayed, if the workers that last tried didn't get to its end.

@@ -203,6 +203,7 @@ impl Recovery {
         let is_new_generation = abandons_store || accepted.is_new_generation;
         let mut start = self.start(cx, accepted.record, store, listing.as_ref(), is_new_generation);
         start.state.forecast = None;
+        start.state.accepted_result = Some(start.state.last_agreed);
         start.state.contest = self.remaining_contest(cx, &start.state).map(Into::into);
         if self.is_one_side_left(cx) {
             start.state.dispute = Dispute::None;

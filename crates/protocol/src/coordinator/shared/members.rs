@@ -33,6 +33,13 @@ pub fn has_state(cx: &Context) -> bool {
     })
 }
 
+/// Whether this member is heard, and is not behind for want of a piece.
+pub fn has_its_state(cx: &Context, worker: WorkerId) -> bool {
+    let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
+    cx.fleet.is_heard(cx.now, worker.host)
+        && roster.is_some_and(|it| it.alive.contains(&worker.serial) && !it.stranded.contains(&worker.serial))
+}
+
 /// Whether members have just been lost, so that the open step has fewer copies than it should. The hosts that have
 /// those may be dead too, and the job would then wait for a step that nobody was given. So the step is not agreed,
 /// and runs again once the lost members are removed.
@@ -69,6 +76,16 @@ pub fn has_member_in_a_loop(cx: &Context) -> bool {
             roster.alive.contains(&worker.serial) && roster.resting.iter().all(|(serial, _)| *serial != worker.serial)
         })
     })
+}
+
+/// Whether this worker is heard, is in its loop, and has had no notice. One that waits for a commit may be closing the job.
+pub fn is_staying_in_its_loop(cx: &Context, WorkerId { host, serial }: WorkerId) -> bool {
+    let is_in_loop = |(peer, roster): (&Peer, &Roster)| {
+        let is_resting = roster.resting.iter().any(|(other, _)| *other == serial);
+        roster.alive.contains(&serial) && !is_resting && !peer.beat.flushing.contains(&serial)
+    };
+    let reports = cx.fleet.get(host).and_then(|peer| Some((peer, peer.roster.as_ref()?)));
+    cx.fleet.is_heard(cx.now, host) && reports.is_some_and(is_in_loop) && !is_leaving(cx, host)
 }
 
 /// Whether a worker has reached the end of its loop outside the membership, and stays for a snapshot of its state.

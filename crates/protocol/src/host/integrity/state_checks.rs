@@ -28,6 +28,8 @@ const HASH_WAIT: Duration = ms(10_000);
 pub struct StateChecks {
     /// The last step at which the present replay was compared with a saved hash.
     compared: Option<Step>,
+    /// The step at which it counts as compared only because the leader judges it.
+    left_to_leader: Option<Step>,
     /// The worker's last request to compare its state, unless that state has been replaced since.
     verification: Option<Verification>,
     /// How many such requests it has had.
@@ -82,7 +84,7 @@ impl StateChecks {
         let is_due = is_due || (self.drifts > 0 && !has_veterans);
         (self.is_deferred, self.has_replayed, self.verification) = (step < newest && !is_due, true, None);
         self.has_skipped |= !is_due;
-        self.awaits_hash_since = None;
+        (self.awaits_hash_since, self.left_to_leader) = (None, None);
         if is_due {
             self.compared = Some(step);
         }
@@ -113,7 +115,7 @@ impl StateChecks {
 
     /// The worker is given a step that it took part in.
     pub fn handle_took_part(&mut self) {
-        (self.compared, self.verification) = (None, None);
+        (self.compared, self.verification, self.left_to_leader) = (None, None, None);
         (self.is_deferred, self.has_replayed) = (false, false);
     }
 
@@ -133,14 +135,21 @@ impl StateChecks {
     /// Whether nothing is left to check its state after the newest agreed step. It followed the members without hashing
     /// at that step, and they have gone without saving the result's hash. The step's own hash is of the state before.
     pub fn is_beyond_checking(&self, job: &JobState) -> bool {
-        let has_veterans = job.membership.len() > job.newcomers.len();
-        let is_unchecked = !self.is_checked_at(job.agreed) && !self.is_verifying();
-        is_unchecked && !has_veterans && job.hash_after(job.agreed).is_none()
+        self.lacks_hash(job) && job.veteran_count() == 0
+    }
+
+    /// Whether its state after the newest agreed step is unchecked, and there is no hash to compare it with.
+    pub fn lacks_hash(&self, job: &JobState) -> bool {
+        !self.is_checked_at(job.agreed) && !self.is_verifying() && job.hash_after(job.agreed).is_none()
     }
 
     /// Its state after `step` is beyond checking here and can't be loaded again, so only the leader can judge it.
     pub fn leave_to_leader(&mut self, step: Step) {
-        self.compared = Some(step);
+        (self.compared, self.left_to_leader) = (Some(step), Some(step));
+    }
+
+    pub fn is_left_to_leader(&self, job: &JobState) -> bool {
+        self.left_to_leader == Some(job.agreed) && job.hash_after(job.agreed).is_none()
     }
 
     /// The worker is due a step or a stop, and lacks only a saved hash to be compared with. Returns whether it must load the state
@@ -188,7 +197,7 @@ impl StateChecks {
     }
 
     pub fn handle_loaded(&mut self) {
-        (self.compared, self.verification) = (None, None);
+        (self.compared, self.verification, self.left_to_leader) = (None, None, None);
         (self.is_deferred, self.has_replayed, self.has_skipped) = (false, false, false);
     }
 

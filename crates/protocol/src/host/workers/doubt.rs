@@ -25,7 +25,7 @@ pub(super) enum Doubt {
     Disputed,
     /// No hash of this attempt's result has a majority, and the worker's was `hash`.
     Tied { attempt: AttemptId, hash: u64 },
-    /// It has replayed the newest step without hashing, and the members have gone without saving the result's hash.
+    /// It has replayed the newest step without hashing, and no saved hash is to be expected that would check it.
     Unchecked,
 }
 
@@ -66,6 +66,16 @@ impl Worker {
         self.sent == Some(cx.job.agreed) && self.checks.is_beyond_checking(&cx.job)
     }
 
+    /// Nothing is known against its replay, so this is the only way in which it is told to load the state again.
+    pub(super) fn doubt_unchecked_state(&mut self) {
+        self.doubt.get_or_insert(Doubt::Unchecked);
+    }
+
+    /// Whether its state is a replay that was kept by the last row of the table above, and that nothing has checked since.
+    pub(in crate::host) fn has_kept_unchecked_state(&self, cx: &Context) -> bool {
+        self.sent == Some(cx.job.agreed) && self.checks.is_left_to_leader(&cx.job)
+    }
+
     /// Applies the last row of the table above. The leader lets nothing but a reserve rest on that state, until another
     /// computation has the same result or an operator accepts it.
     pub(super) fn keep_unchecked_state_if_stranded(&mut self, cx: &Context, supply: &Supply) {
@@ -96,9 +106,9 @@ impl Worker {
         own_hash: Option<u64>,
     ) {
         let (job, dropped_replay) = (&cx.job, self.dropped_replay(cx, serial));
-        let is_beyond_checking = self.is_beyond_checking(cx);
+        let is_unchecked = self.sent == Some(job.agreed) && self.checks.lacks_hash(job);
         self.doubt.take_if(|doubt| match *doubt {
-            Doubt::Unchecked => !is_beyond_checking,
+            Doubt::Unchecked => !is_unchecked,
             Doubt::Disputed => !job.must_replay() && dropped_replay.is_none(),
             Doubt::Tied { attempt, .. } => attempt != job.last_agreed || job.hash_after(job.agreed).is_some(),
         });
@@ -137,18 +147,8 @@ impl Host {
 
     /// A learner that nothing can check any more is to load the state again, since it may have drifted unnoticed.
     pub(in crate::host) fn doubt_unchecked_states(&mut self) {
-        let cx = &mut self.cx;
-        // The leader believes a lone replay of any other step, so such a state could never be kept.
-        let is_lone_replay_checked = cx.job.had_several_members() && !cx.job.has_changed_state();
-        for (serial, worker) in &mut self.workers {
-            if !worker.is_beyond_checking(cx) {
-                continue;
-            }
-            if is_lone_replay_checked {
-                worker.doubt = Some(Doubt::Unchecked);
-            } else {
-                worker.drop_unchecked_state(cx, *serial);
-            }
+        for worker in self.workers.values_mut().filter(|worker| worker.is_beyond_checking(&self.cx)) {
+            worker.doubt = Some(Doubt::Unchecked);
         }
     }
 

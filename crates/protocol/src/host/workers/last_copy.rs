@@ -8,6 +8,7 @@
 //! - It has waited for long enough for the leader to have noticed a loss, and this host is saving no snapshot.
 //!
 //! A spare that can get its next step from nowhere offers its state for a snapshot too, with or without a notice.
+//! So does one that is about to get the error for a change which the members' loops have made to the state.
 
 use std::time::Duration;
 
@@ -73,7 +74,17 @@ impl Worker {
         let is_idle = |stay: Stay| self.is_done() || cx.since(stay.replayed) >= IDLE;
         let is_stranded =
             self.readiness.is_stranded() && self.sent == Some(self.reached) && self.may_have_last_copy(cx);
-        is_stranded || self.last_copy.stay().is_some_and(is_idle)
+        let has_newest = self.unchanged_state(cx) == Some(cx.job.agreed) && self.reached == cx.job.agreed;
+        let is_refused = has_newest && cx.job.membership.is_empty();
+        is_stranded || is_refused || self.last_copy.stay().is_some_and(is_idle)
+    }
+
+    /// The last step in its state, if the members have changed theirs after a step that it has not taken.
+    pub(super) fn unchanged_state(&self, cx: &Context) -> Option<Step> {
+        let job = &cx.job;
+        let is_spared =
+            job.has_changed_state() && !job.is_at_its_beginning() && !self.has_taken_part_in(job.last_agreed);
+        self.sent.filter(|_| is_spared && self.phase.rest().is_none() && !self.is_leaving() && !self.is_given_up())
     }
 
     /// Whether it is a spare whose state this disk alone could not rebuild. A member that leaves with the newest step is kept by

@@ -56,14 +56,16 @@ impl Host {
         let after = job.last_agreed;
         if job.has_failed_first_try() {
             let is_exempt = self.is_exempt_from_first_try()?;
-            return Some(Exempt { after, workers: self.workers.keys().copied().filter(|_| is_exempt).collect() });
+            let workers = self.workers.keys().copied().filter(|_| is_exempt).collect();
+            return Some(Exempt { after, workers, unchanged_state: None });
         }
         let is_exempt = |worker: &Worker| {
             let has_own_result = worker.has_taken_part_in(after) && !job.is_program_wrong();
             (has_own_result && worker.phase.rest() != Some(Rest::Left)) || self.mended_after == Some(job.agreed)
         };
         let workers = self.workers.iter().filter(|(_, worker)| is_exempt(worker));
-        Some(Exempt { after, workers: workers.map(|(serial, _)| *serial).collect() })
+        let unchanged_state = self.workers.values().filter_map(|worker| worker.unchanged_state(&self.cx)).max();
+        Some(Exempt { after, workers: workers.map(|(serial, _)| *serial).collect(), unchanged_state })
     }
 
     pub(super) fn roster(&mut self) -> Roster {
@@ -132,7 +134,9 @@ impl Host {
         let members = || self.workers.iter().filter(|(serial, _)| crew.contains(serial));
         let leavers = members().filter(|(_, worker)| worker.phase.rest() == Some(Rest::Left));
         let away = members().filter(|(_, worker)| worker.is_away && !cx.job.can_step());
+        let unchecked = self.workers.iter().filter(|(_, worker)| worker.has_kept_unchecked_state(cx));
         Roster {
+            unchecked: unchecked.map(|(serial, _)| *serial).collect(),
             timeout_of_leavers: leavers.map(|(_, worker)| worker.introduction.timeout).min(),
             shortest_timeout: self.workers.values().map(|worker| worker.introduction.timeout).min(),
             away: away.map(|(serial, _)| *serial).collect(),

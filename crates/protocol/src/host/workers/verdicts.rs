@@ -12,12 +12,11 @@ use crate::local::ToWorker;
 use crate::{Serial, WorkerId};
 
 impl Worker {
-    /// Has a state whose check was put off compared with a saved hash, or loaded again if there is none. It is kept where
-    /// it can be, since it may be the only copy, and `instep recover` counts on it.
+    /// Has a state whose check was put off compared with a saved hash, or doubted if there is none.
     fn check_newest_state(&mut self, cx: &mut Context, serial: Serial, old: &JobState) {
         let step = cx.job.agreed;
         // The first step that is given up has the members' hash of the state before it.
-        let Some(hash) = cx.job.hash_after(step).or(old.hash_after(step)) else { return self.forget_state() };
+        let Some(hash) = cx.job.hash_after(step).or(old.hash_after(step)) else { return self.doubt_unchecked_state() };
         self.checks.verify(cx, serial, step, hash);
     }
 }

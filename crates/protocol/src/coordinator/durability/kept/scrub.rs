@@ -10,6 +10,7 @@
 //! A job that had no store fills its new one in this way too, and `instep store` waits for that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use super::older;
@@ -63,6 +64,8 @@ pub struct KeptScrub {
     faults: BTreeMap<Portion, Fault>,
     /// The snapshots that the last listing was compared with.
     compared: BTreeSet<u64>,
+    /// The steps whose present damage is in the log.
+    logged: BTreeSet<Step>,
     /// The slices that are read ahead of their turn.
     suspects: BTreeSet<Portion>,
     /// The slice whose turn it is. Each term begins with a random one, or a job that often changes its leader would never
@@ -87,6 +90,13 @@ pub fn remembered_faults(cx: &Context, snapshot: &Manifest) -> Vec<Portion> {
     }
     let slices = snapshot.locations().filter(|slice| damaged.contains(&&slice.object));
     slices.map(|slice| Portion { snapshot: snapshot.id, index: slice.key.index }).collect()
+}
+
+/// Whether a snapshot is from before a move, and the hosts that are here have written all of it to their disks.
+fn is_carried_by_disks(cx: &Context, snapshot: &Manifest) -> bool {
+    let record = &cx.committed;
+    let has_moved = (record.last_loss..record.id.generation).contains(&snapshot.owner.generation);
+    record.store.is_some() && has_moved && Counting::Heard.has_snapshot(cx, snapshot)
 }
 
 impl KeptScrub {
@@ -123,7 +133,12 @@ impl KeptScrub {
 
     /// Whether the store is known to lack part of this snapshot.
     pub fn is_damaged(&self, snapshot: u64) -> bool {
-        self.faults.range(Portion { snapshot, index: 0 }..=Portion { snapshot, index: u32::MAX }).next().is_some()
+        self.faults_of(snapshot).next().is_some()
+    }
+
+    fn faults_of(&self, snapshot: u64) -> impl Iterator<Item = &Fault> {
+        let slices = Portion { snapshot, index: 0 }..=Portion { snapshot, index: u32::MAX };
+        self.faults.range(slices).map(|(_, fault)| fault)
     }
 
     pub fn has_fault(&self, slice: Portion) -> bool {
@@ -132,6 +147,12 @@ impl KeptScrub {
 
     pub fn damaged_steps(&self, cx: &Context) -> Vec<Step> {
         older(&cx.committed).filter(|kept| self.is_damaged(kept.id)).map(|kept| kept.step).collect()
+    }
+
+    /// Whether the store lacks this snapshot only because the job has moved, and the hosts are bringing it from their disks.
+    pub fn is_on_its_way(&self, cx: &Context, kept: &Manifest) -> bool {
+        let is_coming = |fault: &Fault| fault.unobtainable_since.is_none() && fault.vain_puts == 0;
+        is_carried_by_disks(cx, kept) && self.faults_of(kept.id).all(is_coming)
     }
 
     /// Whether the store may yet get part of a step that this term has inherited.
@@ -199,7 +220,7 @@ impl KeptScrub {
                     if was_put && let Some(fault) = self.faults.get_mut(&slice) {
                         (fault.put_at, fault.vain_puts) = (None, fault.vain_puts.saturating_add(1));
                     }
-                    self.report(cx, slice, true);
+                    self.report(slice, true);
                 } else if was_put || self.faults.get(&slice).is_some_and(|it| it.is_lost && it.put_at.is_none()) {
                     self.clear(cx, slice);
                 }
@@ -215,12 +236,20 @@ impl KeptScrub {
         }
     }
 
-    fn report(&mut self, cx: &mut Context, slice: Portion, is_lost: bool) {
-        let Some(step) = cx.committed.kept.with_id(slice.snapshot).map(|kept| kept.step) else { return };
-        if !self.is_damaged(slice.snapshot) && !cx.decisions.is_about_store() {
-            cx.note(format!("warning: the store lacks part of the kept step {step}; asking the hosts for it"));
-        }
+    fn report(&mut self, slice: Portion, is_lost: bool) {
         self.faults.entry(slice).or_insert(Fault { is_lost, ..Fault::default() });
+    }
+
+    fn log_new_damage(&mut self, cx: &mut Context) {
+        let committed = cx.committed.clone();
+        let is_missed = |kept: &&Arc<Manifest>| self.is_damaged(kept.id) && !self.is_on_its_way(cx, kept);
+        let missed = BTreeSet::from_iter(older(&committed).filter(is_missed).map(|kept| kept.step));
+        if !cx.decisions.is_about_store() {
+            for step in missed.difference(&self.logged) {
+                cx.note(format!("warning: the store lacks part of the kept step {step}; asking the hosts for it"));
+            }
+        }
+        self.logged = missed;
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context, url: &str) {
@@ -233,6 +262,7 @@ impl KeptScrub {
             self.faults.values_mut().for_each(|fault| fault.vain_puts = 0);
         }
         self.put_back(cx);
+        self.log_new_damage(cx);
         if self.reading.is_some() || cx.now < self.next_read {
             return;
         }
@@ -279,7 +309,7 @@ impl KeptScrub {
                     return;
                 }
             }
-            self.report(cx, slice, false);
+            self.report(slice, false);
         }
         self.failing_since = None;
         self.suspects.remove(&slice);

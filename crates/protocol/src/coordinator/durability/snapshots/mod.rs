@@ -325,7 +325,6 @@ impl Snapshots {
     /// Orders a snapshot from workers outside the membership, if the members are gone and the disks that are left lack a piece.
     pub fn order_from_spares(&mut self, cx: &mut Context) {
         if self.may_order(cx)
-            && cx.config.store.is_none()
             && sources::members(cx).is_empty()
             && let Some(sources) = Sources::of_last_copies(cx)
         {

@@ -9,7 +9,7 @@ use super::proof::Comparison;
 use crate::audit::Duty;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::durability::piece_map::{Counting, PieceMap};
+use crate::coordinator::durability::piece_map::{Counting, PieceMap, is_state_only_in_memory};
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::shared::fleet::{Peer, StoreAccess};
 use crate::cursor::Beginning;
@@ -95,19 +95,21 @@ impl Sources {
         Self::of_newest_waiting(cx, |step| *step > job.commit.step || (*step == job.agreed && lacks_newest(cx)))
     }
 
-    /// The workers whose state the disks that are here can't rebuild. Even one from before the newest step is better than none.
+    /// The workers whose state the saved data can't rebuild. Even one from before the newest step is better than none.
     pub fn of_last_copies(cx: &Context) -> Option<Self> {
         let commit = &cx.job.commit;
-        let snapshot = commit.snapshot.as_ref()?;
-        let pieces = PieceMap::of(cx, Counting::Writers);
-        let is_snapshot_lost = !pieces.has_snapshot(snapshot);
+        let snapshot = commit.snapshot.as_ref().filter(|_| is_state_only_in_memory(cx))?;
+        if commit.store.is_some() {
+            return Self::of_newest_waiting(cx, |step| *step == cx.job.agreed);
+        }
+        let is_snapshot_lost = !PieceMap::of(cx, Counting::Writers).has_snapshot(snapshot);
         let reserved = lone_disk::step_of_reserve_here(cx);
         let is_wanted = |step: &Step| match step.cmp(&snapshot.step) {
             Ordering::Greater => true,
             Ordering::Equal => is_snapshot_lost,
             Ordering::Less => is_snapshot_lost && Some(*step) > reserved && old_state(cx, *step).is_some(),
         };
-        (!pieces.can_rebuild(commit)).then(|| Self::of_newest_waiting(cx, is_wanted))?
+        Self::of_newest_waiting(cx, is_wanted)
     }
 
     fn of_newest_waiting(cx: &Context, is_wanted: impl Fn(&Step) -> bool) -> Option<Self> {

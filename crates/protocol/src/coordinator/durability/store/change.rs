@@ -116,9 +116,14 @@ impl PendingChange {
         self.pauses_steps() || matches!(self.stage, Stage::Gathering(_))
     }
 
+    /// Whether it can't be called off any more.
+    pub fn is_closing(&self) -> bool {
+        matches!(self.stage, Stage::Closing)
+    }
+
     /// Whether the job may have left its store for none already, so that no host may count on that store.
     pub fn is_closing_for_no_store(&self) -> bool {
-        self.url.is_none() && matches!(self.stage, Stage::Closing)
+        self.url.is_none() && self.is_closing()
     }
 
     /// Whether the hosts' disks are to carry the job over.
@@ -136,7 +141,7 @@ impl PendingChange {
 
     /// Tells the hosts whether they are to keep their disks for a `change`, until their heartbeats show that they know.
     pub fn warn_hosts(change: Option<&Self>, cx: &mut Context) {
-        if change.is_some_and(|it| matches!(it.stage, Stage::Closing)) {
+        if change.is_some_and(Self::is_closing) {
             return;
         }
         let decision = change.filter(|it| it.needs_disks()).map(|it| it.decision);

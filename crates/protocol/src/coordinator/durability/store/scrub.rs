@@ -16,6 +16,7 @@ use crate::Time;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::durability::kept::scrub::KeptScrub;
+use crate::coordinator::durability::piece_map::is_only_on_disks;
 use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::shared::store_health::{Fault, ListingStart};
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
@@ -171,7 +172,12 @@ pub fn record_faults(cx: &mut Context, kept: &KeptScrub) -> Option<Body> {
         return Some(Body::Damaged(damaged));
     }
     for line in cx.store_health.take_news() {
-        cx.note(line);
+        let is_expected = cx.committed.last_loss < cx.committed.id.generation && is_only_on_disks(cx);
+        cx.note(if is_expected {
+            "the new store lacks the job's state, so a new snapshot will be saved there".into()
+        } else {
+            line
+        });
     }
     None
 }

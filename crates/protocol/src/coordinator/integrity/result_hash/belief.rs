@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 
 use super::ResultHashes;
-use crate::HostId;
 use crate::coordinator::Context;
 use crate::coordinator::integrity::unconfirmed_result::lacks_saved_data;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::names::some_of;
 use crate::job_state::{Contest, Dispute, JobState};
 use crate::message::{Awaited, Holdup};
+use crate::{HostId, WorkerId};
 
 impl ResultHashes {
     /// Whether a single hash of the newest result has been enough at some time.
@@ -36,9 +36,25 @@ impl ResultHashes {
         self.is_survivor_unaccepted(job) || self.is_replay_unaccepted(job)
     }
 
-    /// The same, if that worker has only replayed the step.
-    pub fn is_replay_unaccepted(&self, job: &JobState) -> bool {
+    /// What the job waits for, if it has failed to read the saved data and so can't go on by itself.
+    pub fn wait_for_operator(&self, cx: &Context) -> Option<Holdup> {
+        self.holdup(cx)
+            .filter(|_| self.has_read_failed && self.awaits_operator(&cx.job) && self.awaited_host(cx).is_none())
+    }
+
+    /// Whether the result has only the word of a worker that has replayed it, and no operator has accepted that.
+    fn is_replay_unaccepted(&self, job: &JobState) -> bool {
         self.unchecked_replay.is_some() && self.is_wanted(job) && !self.is_accepted
+    }
+
+    /// Whether a worker has such a state, so that no step need be given up. A survivor may have been removed and admitted again.
+    pub fn is_unaccepted_state_here(&self, cx: &Context) -> bool {
+        let is_member_here =
+            |worker: WorkerId| cx.job.membership.contains(worker) && members::has_its_state(cx, worker);
+        let has_hashed = || self.audit.workers().chain(self.later.workers()).any(is_member_here);
+        let is_unopposed = self.is_survivor_unaccepted(&cx.job) && !self.is_contested(&cx.job);
+        let is_survivor_here = is_unopposed && (members::has_state(cx) || has_hashed());
+        is_survivor_here || self.is_replay_unaccepted(&cx.job)
     }
 
     pub(super) fn is_survivor_unaccepted(&self, job: &JobState) -> bool {
@@ -47,7 +63,8 @@ impl ResultHashes {
 
     /// Whether the saved data is back, so that a replay is possible after all.
     fn can_be_checked(&self, cx: &Context) -> bool {
-        (self.has_lacked_piece || self.has_read_saved_data()) && !lacks_saved_data(cx) && !self.has_two_alike(&cx.job)
+        let is_back = (self.has_lacked_piece || self.has_read_saved_data()) && !lacks_saved_data(cx);
+        (is_back || self.can_replay_from_own_host(cx)) && !self.has_two_alike(&cx.job)
     }
 
     /// Whether two workers agree on the whole result, with the survivor or against it. That needs no replay.
@@ -90,8 +107,7 @@ impl ResultHashes {
                 return Some(Awaited::Arbiter.said_as(wait));
             }
             let Some(host) = self.awaited_host(cx).filter(|_| self.is_unchecked(&cx.job)) else {
-                let is_survivor_here = self.is_survivor_unaccepted(&cx.job) && members::has_state(cx);
-                return (is_survivor_here || self.is_replay_unaccepted(&cx.job)).then(|| {
+                return self.is_unaccepted_state_here(cx).then(|| {
                     Awaited::Arbiter.said_as(format!(
                         "the saved data or a further member's hash, since only one member has hashed the result of step {step}. \
                          Bring the lost hosts back. To go on from that member's state unverified, run `instep recover`"

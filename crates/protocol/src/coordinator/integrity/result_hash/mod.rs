@@ -70,6 +70,10 @@ pub struct ResultHashes {
     is_announced: bool,
     /// It runs while something waits for a second hash.
     trial_read: Option<TrialRead>,
+    /// The worker whose host has last completed such a read.
+    supplied_worker: Option<WorkerId>,
+    /// That read has stalled, or has found that nobody has some piece. It goes on all the same.
+    has_read_failed: bool,
     /// It begins with the trial read.
     second_opinion: Option<second_opinion::Wait>,
     tie_read: TieRead,
@@ -94,9 +98,9 @@ pub struct ResultHashes {
 
 impl ResultHashes {
     /// A new leader goes on from the hashes in the ledger, since the hosts that reported them may be gone.
-    /// `is_accepted`: an operator's `--accept-data-loss` has begun its term.
-    pub fn new(cx: &Context, is_accepted: bool) -> Self {
+    pub fn new(cx: &Context) -> Self {
         let (attempt, since) = (cx.job.last_agreed, cx.now);
+        let is_accepted = cx.job.accepted_result == Some(attempt);
         let blank = if is_accepted { Self { attempt, since, is_accepted, ..Self::default() } } else { Self::default() };
         let Some(contest) = cx.job.contest.as_deref() else { return blank };
         let Contest { reports: audit, later, replays } = contest.clone();

@@ -8,6 +8,7 @@ use crate::coordinator::integrity::tie::TieRead;
 use crate::coordinator::integrity::unconfirmed_result::{
     TrialRead, has_left_with_its_disk, is_beyond_rebuilding, lacks_saved_data,
 };
+use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving::FailedDownloads;
 use crate::job_state::{Cause, JobState, Replay};
 use crate::{AttemptId, HostId, WorkerId};
@@ -31,7 +32,7 @@ impl ResultHashes {
         }
         if let Some(read) = self.trial_read.as_mut().filter(|read| read.worker.host == host && attempt == self.attempt)
         {
-            read.has_succeeded = true;
+            (read.has_succeeded, self.supplied_worker) = (true, Some(read.worker));
         }
     }
 
@@ -56,6 +57,13 @@ impl ResultHashes {
         self.trial_read.as_ref().is_some_and(|read| read.has_succeeded)
     }
 
+    /// Whether the survivor's host has read all that a replay needs, whatever the store lacks. It keeps that. A worker that
+    /// has left its loop, or may be about to, would drop its state and replay nothing.
+    pub(super) fn can_replay_from_own_host(&self, cx: &Context) -> bool {
+        cx.job.commit.store.is_some()
+            && self.supplied_worker.is_some_and(|worker| members::is_staying_in_its_loop(cx, worker))
+    }
+
     /// Drives the trial read, and notes when no replay is possible.
     pub fn handle_tick(&mut self, cx: &mut Context, downloads: &FailedDownloads) {
         if self.lone_replay.doubt(&cx.job).map(|doubt| doubt.replay).is_some_and(|it| self.is_confirmed(cx, it)) {
@@ -67,6 +75,8 @@ impl ResultHashes {
             self.returning.handle_tick(cx);
             self.has_lacked_piece |= awaits_snapshot(cx);
         }
+        self.has_read_failed = self.awaits_operator(&cx.job)
+            && (self.has_read_failed || self.unchecked_replay.is_some() || downloads.shows_loss(cx));
         if self.is_contested(&cx.job) || self.is_survivor_unaccepted(&cx.job) {
             self.tie_read = TieRead::default();
             return self.keep_reading(cx);
@@ -87,7 +97,9 @@ impl ResultHashes {
         let has_stalled = self.trial_read.as_mut().is_some_and(|read| read.has_stalled(cx, downloads));
         // Hosts may still be reporting the downloads that failed before the disks came back.
         let is_lost = if self.has_lacked_piece { lacks_saved_data(cx) } else { is_beyond_rebuilding(cx, downloads) };
-        if has_stalled || (!has_left && is_lost) {
+        if has_stalled || (!has_left && is_lost && !self.can_replay_from_own_host(cx)) {
+            self.has_read_failed = has_stalled;
+            self.supplied_worker.take_if(|_| has_stalled);
             (self.is_one_hash_enough, self.trial_read, self.added_in) = (true, None, None);
             self.has_lacked_piece = awaits_snapshot(cx);
             cx.note(format!(

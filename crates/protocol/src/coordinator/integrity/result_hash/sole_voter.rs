@@ -37,10 +37,10 @@ impl ResultHashes {
     /// The replay on which alone `audit` would settle the newest result, if no other computation has its hash.
     fn unrepeated_replay(&mut self, cx: &Context, audit: &Audit) -> Option<Replay> {
         let job = &cx.job;
-        if job.veteran_count() >= 2 || !LoneReplay::is_checked(job) || self.is_unchecked(job) {
+        if job.veteran_count() >= 2 || self.is_unchecked(job) {
             return None;
         }
-        let worker = audit.sole_voter(job)?;
+        let worker = audit.sole_voter(job).filter(|worker| LoneReplay::is_checked(cx, *worker))?;
         let replay = Replay { worker, hash: audit.get(worker)?.whole()? };
         let is_replay = job.must_replay() || !self.has_computed(job, worker);
         (is_replay && self.unchecked_replay != Some(replay) && !self.is_confirmed(cx, replay)).then_some(replay)
