@@ -84,10 +84,12 @@ class Shards:
         begins_at: int | None = None,
         _content: int = 0,
         _shards_before_joining: int = 0,
+        _opens_cheaply: bool = False,
     ) -> None:
         self._lengths = np.array([whole_number("a shard's length", length) for length in lengths], np.int64)
         self._size = whole_number("the number of items", int(self._lengths.sum()), 1)
         self._read = read
+        self._longest_skip = 0 if _opens_cheaply else _LONGEST_SKIP
         sizes = Sizes(whole_number("global_batch", global_batch, 1), whole_number("micro_batch", micro_batch, 1))
         self._seed = whole_number("seed", seed) if shuffle else None
         self._window = whole_number("window", window, 1) if shuffle else 1
@@ -97,8 +99,9 @@ class Shards:
         self.content = _content
         """Stands for which shard has which items, or is 0 if that is not known. It is compared like the order."""
         self._fingerprints: dict[Sizes, int] = {}
-        identity = self._digest((self._seed, self._window, self.begins_at, self.content), 7)
-        key = Key(identity, self._size, -1 if self.begins_at is None else self.begins_at, *sizes)
+        self.identity = self._digest((self._seed, self._window, self.begins_at, self.content), 7)
+        """Stands for all that decides the order, except the batch sizes."""
+        key = Key(self.identity, self._size, -1 if self.begins_at is None else self.begins_at, *sizes)
         self._entry = Entry(key, _shards_before_joining)
         self._entry.note_made()
         self._readers: dict[int, dict[int, _Reader]] = {}
@@ -191,7 +194,7 @@ class Shards:
         if (
             reader is None
             or reader.shard != shard
-            or not 0 <= start - reader.start <= self._window + _LONGEST_SKIP
+            or not 0 <= start - reader.start <= self._window + self._longest_skip
             or (start == reader.start and reader.window[index - start] is NO_SPARE)
         ):
             oldest = position - _IDLE_STEPS * sizes.global_batch
