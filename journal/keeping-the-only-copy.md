@@ -41,9 +41,14 @@ The state before the step is overwritten by then, so nothing can compute the res
 The command needs a new snapshot, which the wait withholds, so it ran until its timeout. A test met this once in CI, when its kill came between a step's agreement and the report of its hash.
 It now fails as soon as the survivor's host has failed to read the saved data, and names the wait. It says whether the job has moved by then. Failing at the mere wait would refuse moves that succeed a moment later.
 
+The command could also cause that wait. A move begins a new term, whose leader began without the hashes that the last had been sent, and a host that has just been killed repeats none.
+A survivor that was paused around the kill was then alone with its result, although the other member had reported the same. A coordinator now carries the reports into its own next term. Another coordinator still lacks them.
+
+With `--copies 1`, a pause of a quarter of a second may also leave the other host as the only witness of a record. If that host is then killed, the job waits for it or for `instep recover`, and the command prints that wait. This was left as it is, since the host may be about to return.
+
 ## Kept steps during a move
 After a move from the disks, the first listing found every kept step missing from the new store, and `status` left them out until the hosts had put them there. That broke D108.
 A step from before a move is now listed while the hosts that are here have all of it, and no try to copy it has failed. `instep store` still waits until the store has it.
 
 ## Tests
-The last four scripts of `lone_replays.rs` and of `unconfirmed_results.rs`, the last of `kept_steps.rs`, and the last test of tests/test_unwitnessed_drift.py. The second and third rows of the first table have no script of their own.
+The last four scripts of `lone_replays.rs`, the last five of `unconfirmed_results.rs`, the last of `kept_steps.rs`, and the last test of tests/test_unwitnessed_drift.py. The second and third rows of the first table have no script of their own.

@@ -1773,3 +1773,19 @@ fn a_move_needs_no_operator_if_the_survivors_disk_has_every_piece() {
         });
     }
 }
+
+#[test]
+fn a_move_does_not_forget_the_hash_of_a_member_that_has_just_been_lost() {
+    Setup { store: false, copies: 1, ..with_store(2) }.play(|job| {
+        job.run_until("step 6 is agreed", |job| job.ledger().agreed.0 == 6);
+        // The survivor's own report comes only in the new term.
+        job.delay_worker(0, 0, ms(1_500));
+        job.run_until("the other member has applied step 6", |job| job.applied_on(1)[0].0 == 6);
+        job.run_for(ms(50));
+        kill_the_others(job, 2);
+        let url = job.new_store().url();
+        let answer = format!("{:?}", job.decide(DecisionKind::Store(Some(url)), false));
+        assert!(answer.starts_with("Done"), "{answer}");
+        job.run_until_committed(9);
+    });
+}

@@ -143,6 +143,19 @@ impl ResultHashes {
         }
     }
 
+    /// The members' reports, with the attempt whose result they are of.
+    pub fn reports(&self) -> (AttemptId, Audit) {
+        (self.attempt, self.audit.clone())
+    }
+
+    /// Takes the [reports](Self::reports) of this process's last term. An operator who has decided since
+    /// may have stopped a host in order to be rid of its hash.
+    pub fn inherit_reports(&mut self, cx: &mut Context, attempt: AttemptId, audit: Audit) {
+        if !audit.is_empty() && cx.job.accepted_result != Some(attempt) {
+            self.handle_hashed(cx, attempt, audit, BTreeSet::new(), None);
+        }
+    }
+
     /// Judges the hashes with which all members have ended the open attempt.
     pub fn judge(&mut self, cx: &Context, audit: &Audit) -> Finding {
         self.note_later_hashes(&cx.job, audit);
