@@ -68,10 +68,10 @@ type NewStep = (StepNumber, Samples, Vec<Range<u64>>);
 
 enum Role<R> {
     /// The replica is here until it is given to the job.
-    Joining(Option<(Head<R>, Options)>),
+    Joining(Option<Box<(Head<R>, Options)>>),
     Head(Box<Job<Head<R>>>),
     Follower {
-        local: Local<R>,
+        local: Box<Local<R>>,
         on_commit: Option<OnCommit>,
         _notice: Notice,
     },
@@ -129,9 +129,9 @@ impl<R: Replica> GroupJob<R> {
                     group.order(&Order::Receipt(receipt.clone(), position), &[], own).map(drop).map_err(boxed)
                 })
             });
-            Role::Joining(Some((Head::new(local), options)))
+            Role::Joining(Some(Box::new((Head::new(local), options))))
         } else {
-            Role::Follower { local, on_commit, _notice: Notice::listen() }
+            Role::Follower { local: Box::new(local), on_commit, _notice: Notice::listen() }
         };
         let mut job = Self {
             group,
@@ -205,7 +205,7 @@ impl<R: Replica> GroupJob<R> {
         let job = match &mut self.role {
             Role::Head(job) => job,
             Role::Joining(parts) => {
-                let (head, options) = parts.take().expect("it joins once");
+                let (head, options) = *parts.take().expect("it joins once");
                 self.role = Role::Head(Box::new(Job::join_with(head, options, Head::attach)?));
                 return Ok(Vec::new());
             }

@@ -8,6 +8,9 @@ use stateright::{Checker, Model, Property};
 
 use super::meeting::{Call, Decision, Deeds, Meetings, Ruling, Word};
 
+/// The processes that a ruling is for, each with its word.
+type Released = [(usize, Word)];
+
 /// Where a process is.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum At {
@@ -73,7 +76,7 @@ impl State {
         self.is_out_of_turn |= !self.meetings.hear(process, word.clone(), word);
     }
 
-    fn release(&mut self, released: &[(usize, Word)]) {
+    fn release(&mut self, released: &Released) {
         for (process, _) in released {
             match (process, &self.at[0]) {
                 (0, At::ExchangingInOrder) => self.at[0] = At::Order,
@@ -132,7 +135,7 @@ impl State {
         }
     }
 
-    fn serving(&self) -> Option<(&Call, Deeds, &[(usize, Word)])> {
+    fn serving(&self) -> Option<(&Call, Deeds, &Released)> {
         let Decision { ruling: Ruling::Serve(call, deeds), released } = self.served.as_ref()? else { return None };
         Some((call, *deeds, released))
     }
@@ -239,8 +242,6 @@ fn the_meetings_are_right_in_every_interleaving() {
     words.extend([Call::NextStep(None), Call::Advance].map(|call| Word::Call(call, aborted)));
     words.extend(["a", "b"].map(|label| Word::Exchange(label.into())));
     for processes in [2, 3] {
-        let checker = Group { processes, words: words.clone() }.checker().spawn_bfs().join();
-        checker.assert_properties();
-        eprintln!("{processes} processes: {} states", checker.unique_state_count());
+        Group { processes, words: words.clone() }.checker().spawn_bfs().join().assert_properties();
     }
 }
