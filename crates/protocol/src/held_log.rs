@@ -1,7 +1,8 @@
 //! The part of the log that is held for a learner, and that commit records have no room to describe.
 //!
 //! The leader and the learner's host each remember it from earlier records: the one so as not to delete it, and the other to
-//! fetch it. It is saved nowhere, so the learner begins again from a newer snapshot if the leader changes.
+//! fetch it. It is saved nowhere. A new leader knows only the learner's lease, so it spares all that earlier ones wrote
+//! from that step on, and leaves it to the host to hold that part to the bound.
 //! See journal/bugs/710-slow-download-starts-again.md.
 
 use std::collections::VecDeque;
@@ -18,8 +19,8 @@ pub const HELD_STATES: u64 = 6;
 const LEAST_HELD_BYTES: u64 = 512 << 20;
 /// Every commit record describes the log that it keeps, in at most this many bytes.
 pub const MOST_LOG_DESCRIPTION: usize = 256 << 10;
-/// Each step takes some hundred bytes of memory, and may be an object in every listing of the store.
-const MOST_STEPS: u64 = 50_000;
+/// What a step counts as at least, since its description takes about so much memory.
+const LEAST_STEP_BYTES: u64 = 512;
 
 pub fn most_held_bytes(state_bytes: u64, commit: &CommitRecord) -> u64 {
     let steps = commit.log.iter().flat_map(|segment| &segment.steps).map(|step| step.bytes());
@@ -28,14 +29,33 @@ pub fn most_held_bytes(state_bytes: u64, commit: &CommitRecord) -> u64 {
 
 /// Consecutive segments, up to the committed record's own log.
 #[derive(Clone, Debug, Default)]
-pub struct HeldLog(VecDeque<Arc<Segment>>);
+pub struct HeldLog {
+    segments: VecDeque<Arc<Segment>>,
+    /// An earlier leader may have held the steps up to this one, and this process has no description of them.
+    inherited: Step,
+}
 
 impl HeldLog {
+    /// That of a leader whose term begins with this record.
+    pub fn at_takeover(fence: &CommitRecord) -> Self {
+        Self { segments: VecDeque::new(), inherited: fence.keep_from }
+    }
+
+    /// Whether this lease is from before the log that this leader has seen.
+    pub fn is_inherited(&self, lease: Step) -> bool {
+        lease < self.inherited
+    }
+
+    /// Whether the log from this lease on is held.
+    pub fn serves(&self, lease: Step) -> bool {
+        self.is_inherited(lease) || self.step(lease.next()).is_some()
+    }
+
     /// Whether a hold may go on here once the next record has released steps of `commit`.
     pub fn may_take_over(&self, commit: &CommitRecord) -> bool {
         // A host may not have seen the last records before the release, so this begins well below the limit.
         let is_long = || commit.log.iter().map(encoded_len).sum::<usize>() > MOST_LOG_DESCRIPTION / 2;
-        !self.0.is_empty() || is_long()
+        !self.segments.is_empty() || is_long()
     }
 
     /// The committed record has changed. This keeps the log after the first of the `leases` that is within the bounds.
@@ -46,37 +66,44 @@ impl HeldLog {
         after: &CommitRecord,
         leases: impl IntoIterator<Item = Step>,
     ) -> VecDeque<Arc<Segment>> {
-        let is_same_term = before.ballot() == after.ballot();
-        if is_same_term && before.keep_from == after.keep_from {
+        let is_same_log = before.id.generation == after.id.generation && before.job == after.job;
+        if is_same_log && before.keep_from == after.keep_from {
             return VecDeque::new();
         }
         let mut leases = leases.into_iter().filter(|lease| *lease < after.keep_from).peekable();
-        if !is_same_term || leases.peek().is_none() || before.step < after.keep_from || !self.may_take_over(before) {
-            return std::mem::take(&mut self.0);
+        let goes_on = leases.peek().is_some_and(|lease| self.is_inherited(*lease) || self.may_take_over(before));
+        if !is_same_log || !goes_on || before.step < after.keep_from {
+            return std::mem::take(self).segments;
         }
-        let end = self.0.back().map(|segment| segment.last);
+        let end = self.segments.back().map(|segment| segment.last);
         let is_released = |segment: &Segment| segment.steps.first().is_some_and(|first| first.step <= after.keep_from);
-        self.0.extend(before.log.iter().filter(|it| Some(it.last) > end && is_released(it)).cloned());
-        match leases.find(|lease| self.step(lease.next()).is_some() && self.is_affordable(*lease, after)) {
-            Some(lease) => self.0.drain(..self.0.partition_point(|segment| segment.last <= lease)).collect(),
-            None => std::mem::take(&mut self.0),
+        self.segments.extend(before.log.iter().filter(|it| Some(it.last) > end && is_released(it)).cloned());
+        match leases.find(|lease| self.serves(*lease) && self.is_affordable(*lease, after)) {
+            Some(lease) => {
+                self.inherited = if self.is_inherited(lease) { self.inherited } else { Step(0) };
+                self.segments.drain(..self.segments.partition_point(|segment| segment.last <= lease)).collect()
+            }
+            None => std::mem::take(self).segments,
         }
     }
 
     /// The learner's own snapshot is held too, and so is the one before the newest.
     fn is_affordable(&self, lease: Step, commit: &CommitRecord) -> bool {
         let state_bytes = commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes);
-        let log = self.0.iter().filter(|segment| segment.last > lease).chain(&commit.log);
+        let log = self.segments.iter().filter(|segment| segment.last > lease).chain(&commit.log);
         let bytes = log.map(|segment| segment.bytes()).fold(state_bytes.saturating_mul(2), u64::saturating_add);
-        bytes <= most_held_bytes(state_bytes, commit) && commit.step.0.saturating_sub(lease.0) <= MOST_STEPS
+        let descriptions = commit.step.0.saturating_sub(lease.0).saturating_mul(LEAST_STEP_BYTES);
+        bytes.max(descriptions) <= most_held_bytes(state_bytes, commit)
     }
 
     pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
-        self.0.iter()
+        self.segments.iter()
     }
 
     pub fn segment_of(&self, step: Step) -> Option<&Arc<Segment>> {
-        self.0.get(self.0.partition_point(|segment| segment.last < step)).filter(|it| it.step(step).is_some())
+        self.segments
+            .get(self.segments.partition_point(|segment| segment.last < step))
+            .filter(|it| it.step(step).is_some())
     }
 
     pub fn step(&self, step: Step) -> Option<&Arc<AgreedStep>> {

@@ -584,6 +584,10 @@ fn download_for(time: Duration, meanwhile: impl Fn(&mut Script)) {
         meanwhile(job);
         let is_admitted = job.run_at_most(end - job.now(), |job| job.ledger().membership.len() == 2);
         assert!(is_admitted && job.count("snapshots loaded") == loads + 1, "the download was in vain");
+        let admitted_at = job.ledger().commit.step;
+        job.expect_within(secs(120), "what was held is deleted", |job| {
+            job.store().objects.keys().next().is_some() && job.store().objects.keys().all(|it| it.step >= admitted_at)
+        });
     });
 }
 
@@ -592,20 +596,28 @@ fn a_download_may_last_thirty_thousand_steps() {
     download_for(secs(400), |_| {});
 }
 
-/// An open bug: journal/bugs/710-slow-download-starts-again.md.
+/// See journal/bugs/710-slow-download-starts-again.md.
 #[test]
-#[should_panic(expected = "the download was in vain")]
 fn a_download_may_last_any_number_of_steps() {
     download_for(secs(900), |_| {});
 }
 
-/// An open bug: journal/bugs/710-slow-download-starts-again.md.
 #[test]
-#[should_panic(expected = "the download was in vain")]
 fn a_long_download_outlasts_its_leader() {
     download_for(secs(400), |job| {
         job.run_for(secs(200));
         job.kill_coordinator(0);
         job.start_coordinator(0);
+    });
+}
+
+#[test]
+fn a_long_download_outlasts_several_leaders() {
+    download_for(secs(400), |job| {
+        for _ in 0..3 {
+            job.run_for(secs(90));
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+        }
     });
 }

@@ -96,7 +96,8 @@ impl Holds {
         let oldest = held.range(commit.keep_from..).copied().find(is_affordable);
         // The learner's host must have seen every segment in some record before that is released.
         let previous = commit.snapshot.as_ref().map(|snapshot| snapshot.step).filter(|previous| {
-            held.range(..previous).next().is_some() && self.older_log.may_take_over(commit) && is_affordable(previous)
+            let goes_on = |lease: &Step| self.older_log.is_inherited(*lease) || self.older_log.may_take_over(commit);
+            held.range(..previous).next().is_some_and(goes_on) && is_affordable(previous)
         });
         let oldest = oldest.into_iter().chain(previous).min();
         oldest.map_or(slack, |oldest| oldest.min(slack)).max(commit.keep_from).min(manifest.step)
@@ -121,8 +122,18 @@ impl Holds {
     /// The oldest lease that is served, if the records may soon stop describing its log, or have done so.
     pub fn oldest_long_lease(cx: &Context) -> Option<Step> {
         let log = &cx.holds.older_log;
-        let is_served = |lease: &Step| *lease >= cx.committed.keep_from || log.step(lease.next()).is_some();
-        Self::steps(cx).into_iter().find(is_served).filter(|_| log.may_take_over(&cx.job.commit))
+        let is_served = |lease: &Step| *lease >= cx.committed.keep_from || log.serves(*lease);
+        let oldest = Self::steps(cx).into_iter().find(is_served);
+        oldest.filter(|lease| log.is_inherited(*lease) || log.may_take_over(&cx.job.commit))
+    }
+
+    pub fn handle_takeover(&mut self, fence: &CommitRecord) {
+        self.older_log = HeldLog::at_takeover(fence);
+    }
+
+    /// The oldest lease on a log that only earlier leaders have had a description of.
+    pub fn inherited_lease(cx: &Context) -> Option<Step> {
+        Self::leases(cx).map(|(_, lease)| lease).filter(|lease| cx.holds.older_log.is_inherited(*lease)).min()
     }
 
     /// The committed record has taken the place of `before`. Returns released segments that are no longer held.

@@ -166,7 +166,7 @@ impl Supply {
 
     /// Lets go of whatever a new leader's history doesn't share with the last one's.
     pub fn keep_shared(&mut self, shared: Shared) {
-        if shared != Shared::Everything {
+        if self.older_log.segments().last().is_some_and(|newest| !shared.includes(Some(newest.last))) {
             self.older_log = HeldLog::default();
         }
         self.keep_frozen_if(|step| shared.includes(Some(step)));

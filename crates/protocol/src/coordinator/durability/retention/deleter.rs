@@ -126,7 +126,7 @@ impl Deleter {
         let committed = cx.committed.clone();
         // The record before a term's fence is blank.
         if before.id.term != committed.id.term {
-            return;
+            return cx.holds.handle_takeover(&committed);
         }
         let added = committed.log.iter().rev().take_while(|segment| segment.last > before.step);
         cx.room.handle_committed(added.map(|segment| segment.bytes()).fold(0, u64::saturating_add));
@@ -401,6 +401,7 @@ impl Deleter {
             wanted: self.wanted(cx, saving).in_store(),
             issued: self.issued.keys().copied().collect(),
             skipped: cx.holds.skipped(),
+            inherited_lease: Holds::inherited_lease(cx),
             is_short_of_room: shortage(cx).is_some() && !matches!(self.fallback, Fallback::Unknown),
             has_snapshot: self.has_snapshot,
             keeps_older_states: last_state::stay_in_store(cx),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::wanted::InStore;
+use crate::Step;
 use crate::commit::CommitRecord;
 use crate::piece::ObjectName;
 
@@ -17,6 +18,8 @@ pub struct Retained<'a> {
     pub issued: BTreeSet<u64>,
     /// Replaced snapshots that no learner reads, although their steps are not released.
     pub skipped: BTreeSet<u64>,
+    /// A learner needs what earlier leaders wrote from this step on. See `held_log.rs`.
+    pub inherited_lease: Option<Step>,
     /// Room is short, and `wanted` is known to include the fallback.
     pub is_short_of_room: bool,
     /// This term has committed a snapshot.
@@ -59,6 +62,12 @@ impl Retained<'_> {
         !self.has_all_witnesses && self.class(object) == Class::Unknown
     }
 
+    fn is_leased(&self, object: &ObjectName) -> bool {
+        let committed = self.committed;
+        let is_inherited = object.owner.generation == committed.id.generation && object.owner < committed.owner();
+        is_inherited && self.inherited_lease.is_some_and(|lease| (lease..=committed.keep_from).contains(&object.step))
+    }
+
     fn class(&self, object: &ObjectName) -> Class {
         let committed = self.committed;
         let is_before_snapshot = committed.snapshot.as_ref().is_some_and(|snapshot| object.step < snapshot.step);
@@ -67,7 +76,7 @@ impl Retained<'_> {
             Class::Foreign
         } else if wanted == InStore::Always {
             Class::Needed
-        } else if wanted == InStore::WhileThereIsRoom {
+        } else if wanted == InStore::WhileThereIsRoom || self.is_leased(object) {
             Class::Held
         } else if is_released(committed, object) || self.skipped.contains(&object.id) {
             Class::Released
@@ -161,6 +170,7 @@ mod tests {
                     .into(),
                     issued: [NEEDED, HELD, ISSUED].into(),
                     skipped: BTreeSet::new(),
+                    inherited_lease: None,
                     has_snapshot: column == 1,
                     keeps_older_states: false,
                     is_short_of_room: column >= 2,
