@@ -66,6 +66,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [What decides the rounding of `apply`](rounding.md)
 - [How rounds are cut](rounds.md)
 - [The rules in detail](rules-in-detail.md)
+- [`--save-every`: snapshots at an interval, and no log](save-every.md)
 - [Saving behind the next step](saving-behind.md)
 - [Running under a scheduler](schedulers.md)
 - [Scripted scenarios](scripted-scenarios.md)

@@ -7,7 +7,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 
 ## Open, or partly fixed
 - [407: The healthy hosts were removed in turn, and the faulty one stayed](407-healthy-hosts-removed-for-a-faulty-one.md)
-- [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
 - [A pause lowers the number of copies](1252-pause-lowers-the-copies.md)
 - [One paused host lowers the number of lost disks that a job survives by itself](2501-one-paused-host-lowers-the-quorum.md)
 - [Preemptions keep a job at a kept step for ever](2502-preemptions-during-a-kept-step.md)
@@ -190,6 +189,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [704, 716: A host that was left alone committed with one copy](704-716-one-copy.md)
 - [706: The last snapshot waited without end for a spare that was cut off](706-last-snapshot-waits-for-a-spare.md)
 - [707: A full store had no room for the next fence](707-no-room-for-a-fence.md)
+- [710: A slow download lost its hold after six snapshots](710-slow-download-starts-again.md)
 - [713: A fence that gave only errors kept every new host from writing](713-fence-that-gives-errors.md)
 - [801: A member that waited in `commit` was removed as late](801-commit-taken-for-lateness.md)
 - [802: A flush waited for a snapshot that waited for the flush](802-flush-waits-for-its-own-snapshot.md)

@@ -64,7 +64,7 @@ pub struct Sizes {
 pub struct Saving {
     /// A disk is then only a cache, and may be of any size.
     pub has_store: bool,
-    /// `--save snapshots`. Joiners then depend on slices from the members' memory.
+    /// `--save snapshots` or `--save-every`. Joiners then depend on slices from the members' memory.
     pub has_no_log: bool,
 }
 

@@ -118,6 +118,9 @@ pub struct AgreedStep {
     pub non_finite: NonFiniteHistory,
     #[serde(default)]
     pub undo: UndoRule,
+    /// Its results are never written, so only a snapshot can commit it. See `job_state/unlogged.rs`.
+    #[serde(default)]
+    pub is_unlogged: bool,
 }
 
 /// How the members of an attempt have ended it.

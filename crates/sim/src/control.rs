@@ -76,6 +76,7 @@ impl Control {
             _ => world.operator.store,
         };
         let is_stray = seat == world.stray_seat();
+        let forgets_save_flag = world.scenario.forgets_save_flag && world.one_in(4);
         let scenario = &world.scenario;
         let keep = scenario.keep.filter(|_| scenario.has_keep_flags);
         let machine = Coordinator::new(Config {
@@ -83,7 +84,7 @@ impl Control {
             limits: Some(if is_stray { Default::default() } else { scenario.limits }),
             copies: scenario.copies,
             store: store.map(StoreId::url),
-            save: scenario.save,
+            save: if forgets_save_flag { Default::default() } else { scenario.save },
             keep_every: keep.map(|policy| policy.every),
             keep_last: keep.map(|policy| policy.last),
             takeover_wait: scenario.takeover_wait,
@@ -302,7 +303,8 @@ impl Control {
             && !world.oracle.records.has_begun(record.ballot())
             && world.knowledge[self.pid].judged_fence.replace(record.id) != Some(record.id)
         {
-            world.check(world.judge_steps_kept(self.pid, self.seat, self.machine.record(), record));
+            let judged = world.judge_steps_kept(self.pid, self.seat, self.machine.record(), record);
+            world.check(judged);
         }
     }
 
@@ -336,6 +338,9 @@ impl Control {
                     world.count("steps released early");
                     let judged = world.oracle.records.is_released(self.machine.record(), &entry.body);
                     world.check(judged);
+                }
+                if let Item::Entry(entry) = &item {
+                    world.oracle.unlogged.note_entry(&entry.body);
                 }
                 if let Item::Checkpoint(state) = &item {
                     self.judge_steps_kept(world, &state.commit);

@@ -45,6 +45,13 @@ impl Finishing {
         self.disk_delay = self.disk_delay.max(ms(60));
     }
 
+    /// Some workers at least call `advance`, since a step that ends with `commit` is always logged.
+    pub fn let_steps_go_unlogged(&mut self) {
+        if self.advancing == Advancing::None {
+            self.advancing = Advancing::All;
+        }
+    }
+
     pub fn draw(seed: u64) -> Self {
         let mut rng = Rng::with_seed(!seed);
         let mixed = pick(&mut rng, &[Advancing::SomeWorkers, Advancing::SomeSteps(2), Advancing::SomeSteps(12)]);

@@ -94,7 +94,7 @@ impl Cluster {
             self.progress.takeover_delayed = self.world.late_pulse_at;
         }
         let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
-        let judged = judged.and_then(|()| self.check_new_copies());
+        let judged = judged.and_then(|()| self.check_new_copies()).and_then(|()| self.check_unlogged_steps());
         let judged = judged.and_then(|()| self.check_window()).and_then(|()| self.check_stored_bytes());
         let judged = judged.and_then(|()| self.check_recovery()).and_then(|()| self.check_advice());
         self.world.check(judged);

@@ -35,6 +35,8 @@ pub enum Rarity {
     Snapshots,
     /// The same in a fleet without a store. Otherwise no run.
     DiskSnapshots,
+    /// A store, and coordinators with `--save-every`, of which some are started without it. Otherwise no run.
+    SaveEvery,
     /// Coordinators with `--keep-every`. Otherwise no run.
     Kept,
     /// The same with a slow store or one machine's slow disk, so that later steps overtake a kept one. Otherwise no run.
@@ -105,6 +107,8 @@ pub struct Scenario {
     /// The job is created with a store.
     pub store: bool,
     pub save: SaveMode,
+    /// One in four starts of a coordinator has the default in place of `save`.
+    pub forgets_save_flag: bool,
     pub keep: Option<KeepPolicy>,
     /// Without the flags, only the job remembers that policy.
     pub has_keep_flags: bool,
@@ -186,6 +190,7 @@ impl Scenario {
         let limit = (ending == 0).then(|| steps * global_batch.unwrap_or(workers.into()) + rng.u64(..3));
         let share = pick(rng, &[2, 3, 5, 8, 12]);
         let by_snapshots = mix.always_has(Rarity::Snapshots);
+        let saves_every = mix.always_has(Rarity::SaveEvery);
         let intervals: &[u64] = if overtakes { &[3, 4, 6, 10] } else { &[1, 2, 3, 5, 10] };
         let shared_ledger = shared && !embedded;
         Self {
@@ -193,8 +198,15 @@ impl Scenario {
             crews,
             shared_ledger,
             embedded,
-            store: !on_disks && (store || ((by_snapshots || overtakes) && !embedded)),
-            save: if by_snapshots || on_disks { SaveMode::Snapshots } else { SaveMode::Auto },
+            store: !on_disks && (store || saves_every || ((by_snapshots || overtakes) && !embedded)),
+            save: if saves_every {
+                SaveMode::Every(ms(pick(rng, &[100, 500, 1_000, 2_000, 5_000])))
+            } else if by_snapshots || on_disks {
+                SaveMode::Snapshots
+            } else {
+                SaveMode::Auto
+            },
+            forgets_save_flag: saves_every && rng.u32(..4) == 0,
             keep: (overtakes || mix.always_has(Rarity::Kept)).then(|| KeepPolicy {
                 every: pick(rng, if marathon { &[200, 1_000] } else { intervals }),
                 last: pick(rng, &[1, 2, 5, 100]),

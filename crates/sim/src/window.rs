@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use instep_protocol::coordinator::SaveMode;
 use instep_protocol::{AttemptId, Step, Time};
 
 use crate::Violation;
@@ -42,6 +43,10 @@ impl Cluster {
         let is_unsaved = |step: Step| kept.policy.wants(step) && kept.of_step(step).is_none();
         let is_keeping = kept.policy.every > 0 && (record.commit.step.0..agreed.0).map(Step).any(is_unsaved);
         let longest = if leader.machine.has_chosen_snapshots() || is_keeping { LONGEST_BY_SNAPSHOT } else { LONGEST };
+        let longest = match self.world.scenario.save {
+            SaveMode::Every(interval) => interval + LONGEST_BY_SNAPSHOT,
+            _ => longest,
+        };
         oldest.closed_at.take_if(|_| now <= oldest.since + longest);
         if now > oldest.since + longest {
             self.world.tally.add("windows that closed", u64::from(oldest.closed_at.is_none()));

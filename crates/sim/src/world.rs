@@ -168,6 +168,9 @@ impl World {
         if mix.always_has(crate::Rarity::Overtaking) {
             finishing.let_steps_overtake();
         }
+        if mix.always_has(crate::Rarity::SaveEvery) {
+            finishing.let_steps_go_unlogged();
+        }
         Self::with(scenario, finishing, Dice::new(rng, false), verbosity)
     }
 

@@ -101,6 +101,19 @@ fn the_promises_hold_while_a_fleet_without_a_store_commits_by_snapshot() {
 }
 
 #[test]
+fn the_promises_hold_without_a_log() {
+    const FIRST: u64 = 4_000_000;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    for (rarities, seeds) in [(vec![Rarity::SaveEvery], 800), (vec![Rarity::SaveEvery, Rarity::Kept], 200)] {
+        let summary = sweep(FIRST..FIRST + seeds, &Mix::Always(rarities, Box::new(Mix::Full)), cores);
+        let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+        assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
+        assert!(summary.tally.of("records whose steps are in no log") > 1_000);
+        assert!(summary.tally.of("reloads after steps were given up") > 0);
+    }
+}
+
+#[test]
 fn the_promises_hold_while_steps_are_kept() {
     const FIRST: u64 = 3_000_000;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

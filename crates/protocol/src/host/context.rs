@@ -72,6 +72,11 @@ impl Context {
         steps.find(|step| step.finishes.advance).map_or(self.committed.step, |step| step.step)
     }
 
+    /// Whether a learner that loads the saved state will probably find no log after it.
+    pub fn has_no_log(&self) -> bool {
+        self.committed.is_unlogged || self.job.has_unlogged_steps()
+    }
+
     pub fn sizes(&self) -> Sizes {
         let state = self.job.commit.snapshot.as_ref().map_or(0, |it| it.bytes);
         Sizes { state, step: self.job.step_bytes(), workers: self.budget.most_workers.max(1), is_initial: false }

@@ -61,9 +61,10 @@ impl Host {
         let inventory = Inventory {
             has_followed: job.job.is_some(),
             state: (job.job.is_some() && !is_known).then(|| Box::new(job.clone())),
-            held: self.supply.held(self.cx.committed.step).chain(self.voted_attempt()).collect(),
+            held: self.held_attempts().into_iter().chain(self.voted_attempt()).collect(),
             ages: self.ages.report(),
-            applied: self.workers.values().filter_map(Worker::applied).max(),
+            applied: self.newest_applied(),
+            has_absent_worker: self.has_absent_worker_with_unlogged_steps(),
             has_state_in_doubt: self.workers.values().any(Worker::is_in_doubt),
             has_workers: (self.starting > 0 && !self.is_attached_to)
                 || self.workers.values().any(|worker| !worker.is_given_up()),

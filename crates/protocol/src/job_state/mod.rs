@@ -7,6 +7,7 @@ mod apply;
 mod entry;
 mod farewell_hashes;
 mod results;
+mod unlogged;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -292,6 +293,7 @@ impl JobState {
             format: Format::NEWEST,
             non_finite: self.non_finite.then(false),
             undo: UndoRule::ByEntries,
+            is_unlogged: false,
         }
     }
 

@@ -70,7 +70,7 @@ impl JobState {
     /// Whether joiners may copy the last agreed step's result from the members' memory. A lone member's drift shows only in a
     /// replay, so its state is copied only if there is no log. A snapshot would then be a copy of it as well.
     pub fn may_copy_from_members(&self) -> bool {
-        self.veteran_count() >= if self.commit.is_unlogged { 1 } else { 2 }
+        self.veteran_count() >= if self.commit.is_unlogged || self.has_unlogged_steps() { 1 } else { 2 }
     }
 
     /// Whether the job waits to keep its newest step, which is committed with the hash of its result. That hash proves a copy

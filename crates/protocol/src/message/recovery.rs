@@ -74,10 +74,13 @@ pub struct Inventory {
     /// What that leader had agreed, if it is more than the inquirer's ledger has.
     pub state: Option<Box<JobState>>,
     /// The attempts whose results it holds in memory, of steps that it doesn't know to be committed.
+    /// For unlogged steps, a worker's state stands in for those.
     pub held: Vec<AttemptId>,
     pub ages: AgeReport,
     /// The newest step in the state of one of its workers.
     pub applied: Option<Step>,
+    /// A worker has unlogged steps, and counts for neither `held` nor `applied`, since it is paused or busy with other work.
+    pub has_absent_worker: bool,
     /// As in `Roster`.
     pub has_state_in_doubt: bool,
     /// It has a worker, or is starting one, that has not been given up.

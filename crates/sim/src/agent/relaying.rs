@@ -1,5 +1,6 @@
 //! Downloads from other hosts' memory: from relays, which may still be getting the pieces, and from a frozen state's donors.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use instep_protocol::HostId;
@@ -57,6 +58,11 @@ impl Agent {
 
     pub fn kept_slices(&self) -> usize {
         self.slices.len()
+    }
+
+    pub fn steps_in_memory(&self) -> usize {
+        let step_of = |buffer: &Buffer| if let Buffer::Round { step, .. } = buffer { Some(*step) } else { None };
+        BTreeSet::from_iter(self.buffers.keys().filter_map(step_of)).len()
     }
 
     fn in_memory(&self, key: PieceKey) -> Option<Piece> {

@@ -18,6 +18,7 @@ mod snapshots;
 mod sums;
 mod survivors;
 mod takeovers;
+mod unlogged;
 mod violation;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -96,6 +97,7 @@ pub struct Oracle {
     pub records: Records,
     pub copies: Copies,
     pub notices: notices::Notices,
+    pub unlogged: unlogged::Unlogged,
     losses: Vec<Loss>,
     /// States that the job had after steps that an operator has given up. A host may not have heard of that yet.
     given_up: Vec<(Step, State)>,

@@ -9,6 +9,7 @@ use instep_protocol::{HostId, Step, Time};
 
 use super::receipts::Position;
 use super::takeovers::SETTLED;
+use super::unlogged::Reload;
 use super::{Violation, demand};
 use crate::world::{Pid, World, ms};
 
@@ -18,7 +19,7 @@ const DIALLED_WITHIN: Duration = ms(3_500);
 impl World {
     /// The coordinator `control` has decided on this fence. `ledger` is what it has read in its ledger.
     pub fn judge_steps_kept(
-        &self,
+        &mut self,
         control: Pid,
         seat: usize,
         ledger: &JobState,
@@ -41,33 +42,46 @@ impl World {
         };
         // A host that gave a worker the step holds it. So does every member's host, and a ledger may say which.
         // A frozen state comes without the results of the steps in it, so only a learner may have an uncommitted one.
-        let given = oracle
-            .histories
-            .iter()
-            .filter(|(worker, history)| history.loaded < step || ledger.membership.contains(**worker));
+        // Only a worker's state holds an unlogged step, however it got there.
+        let given = oracle.histories.iter().filter(|(worker, history)| {
+            history.loaded < step
+                || ledger.membership.contains(**worker)
+                || history.last.is_some_and(|last| oracle.unlogged.contains(last.attempt))
+        });
         let applied = given.filter_map(|(worker, history)| {
             let position = oracle.path(history.last).take_while(|it| it.step >= step).last()?;
             let is_early = oracle.agreed[&position.attempt].first_applied < leader.claimed;
-            (is_early && !is_unknown(worker.host, position)).then_some((position, worker.host))
+            (is_early && !is_unknown(worker.host, position)).then_some((position, *worker))
         });
-        let pending = ledger.pending.iter().filter(|pending| pending.step == step).flat_map(|pending| {
-            let members = oracle.attempts.get(&pending.attempt).into_iter().flat_map(|seen| seen.members.iter());
-            members.map(|member| (Position { step, attempt: pending.attempt }, member.host))
-        });
+        let pending =
+            ledger.pending.iter().filter(|pending| pending.step == step && !pending.is_unlogged).flat_map(|pending| {
+                let members = oracle.attempts.get(&pending.attempt).into_iter().flat_map(|seen| seen.members.iter());
+                members.map(|member| (Position { step, attempt: pending.attempt }, *member))
+            });
         let base = fence.position();
-        for (position, host) in applied.chain(pending).filter(|(_, host)| self.can_answer(*host, control, seat)) {
+        let mut reloads = Vec::new();
+        for (position, worker) in applied.chain(pending).filter(|(_, it)| self.can_answer(it.host, control, seat)) {
             let continues_fence = oracle.records.origin(position.attempt).job == fence.job
                 && (base.step == Step(0) || oracle.path(Some(position)).any(|it| it.attempt == base.attempt));
             // Hosts let go of a committed step's results. A fence that lacks one is judged by `records`.
             let is_open =
                 !oracle.records.is_dropped(position.attempt, step) && !oracle.records.is_recorded(position.attempt);
+            if oracle.unlogged.contains(position.attempt) {
+                reloads.extend((continues_fence && is_open).then_some(Reload {
+                    worker,
+                    step,
+                    claimed: leader.claimed,
+                }));
+                continue;
+            }
             demand!(
                 !continues_fence || !is_open,
                 Progress as NeedlessReload,
                 "step {step} is given up, though a{} holds it",
-                host.boot
+                worker.host.boot
             );
         }
+        self.oracle.unlogged.reloads.append(&mut reloads);
         Ok(())
     }
 

@@ -132,6 +132,8 @@ impl World {
         self.tally.add("records whose steps are in no log", record.is_unlogged.into());
         let judged = self.oracle.names_snapshot(record, self.scenario.word_bytes);
         self.check(judged);
+        let judged = self.oracle.unlogged.judge_record(record);
+        self.check(judged);
         self.tally.add("records with a kept step", record.kept.iter().next().is_some().into());
         let judged = self.judge_missed_steps(record);
         self.check(judged);

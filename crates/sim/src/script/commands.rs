@@ -148,6 +148,11 @@ impl Script {
         );
     }
 
+    /// Coordinators that start from now on have this `--save` or `--save-every`.
+    pub fn set_save_flag(&mut self, save: instep_protocol::coordinator::SaveMode) {
+        self.cluster.world.scenario.save = save;
+    }
+
     /// Coordinators that start from now on have neither `--keep-every` nor `--keep-last`.
     pub fn leave_out_keep_flags(&mut self) {
         self.cluster.world.scenario.has_keep_flags = false;

@@ -293,6 +293,12 @@ impl Script {
         self.process_of(host).and_then(|pid| self.cluster.agents[pid].as_ref()).map_or(0, |agent| agent.kept_slices())
     }
 
+    /// Of how many steps this host has results in its memory.
+    pub fn steps_in_memory(&self, host: usize) -> usize {
+        let agent = self.process_of(host).and_then(|pid| self.cluster.agents[pid].as_ref());
+        agent.map_or(0, |agent| agent.steps_in_memory())
+    }
+
     /// The last step that each running worker of this host has applied.
     pub fn applied_on(&self, host: usize) -> Vec<Step> {
         let workers = self.workers_of(host).into_iter().filter_map(|pid| self.cluster.workers[pid].as_ref());

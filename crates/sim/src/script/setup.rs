@@ -52,7 +52,7 @@ pub struct Setup {
     pub store: bool,
     /// `--copies`.
     pub copies: u32,
-    /// `--save`.
+    /// `--save` or `--save-every`.
     pub save: SaveMode,
     /// `--keep-every` and `--keep-last`.
     pub keep: Option<KeepPolicy>,
@@ -215,6 +215,7 @@ impl Setup {
             borrows: self.borrows,
             copies: self.copies,
             save: self.save,
+            forgets_save_flag: false,
             keep: self.keep,
             has_keep_flags: true,
             limits: Limits {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use instep_protocol::Step;
 use instep_protocol::local::Ending;
 use instep_protocol::message::Rest;
+use instep_protocol::{Step, Time};
 
 use super::process::Simulated;
 use super::{Input, Worker, name};
@@ -33,6 +33,12 @@ impl Loop {
 }
 
 impl Worker {
+    pub fn is_sound_and_in_its_loop(&self, now: Time) -> bool {
+        let user = &self.user;
+        let is_wrong = user.drifted.is_some() || user.misreplayed || user.is_called_drifted;
+        !is_wrong && !self.resting && !user.noticed && user.hangs_until <= now
+    }
+
     /// Whether `job.outcome` is true.
     pub(super) fn judge_outcome(&self, world: &mut World, rest: Rest) -> Result<(), Violation> {
         let (who, applied, until) = (name(&self.id), self.applied(), self.in_loop.until(&world.scenario));

@@ -75,7 +75,8 @@ impl Budgets {
         self.room_for_results = members.filter_map(room).min();
         self.strict_room = cx.fleet.iter().filter(|peer| peer.beat.budget.memory.is_some()).filter_map(room).min();
 
-        let saving = Saving { has_store: cx.config.store.is_some(), has_no_log: cx.config.save == SaveMode::Snapshots };
+        let has_no_log = cx.config.save == SaveMode::Snapshots || cx.save_interval().is_some();
+        let saving = Saving { has_store: cx.config.store.is_some(), has_no_log };
         let shortfall = |peer: &Peer| Some((peer.info().id, peer.beat.budget.shortfall(sizes(peer)?, saving)?));
         let before = std::mem::take(&mut self.refused);
         for (host, why) in Vec::from_iter(cx.fleet.heard(cx.now).filter_map(shortfall)) {

@@ -62,8 +62,9 @@ impl Durability {
         } else if self.is_held_back {
             (Awaited::Snapshot, format!("{}{}", why_unprotected(cx), moving::writes(cx)))
         } else if self.segments.is_paused() && cx.store_access_trouble().is_none() {
-            // Steps that wait their turn while snapshots are being written are no holdup.
-            let is_awaited = self.segments.is_awaited() || self.by_snapshot.is_blocking(cx) || !is_writing();
+            // Steps that wait their turn while snapshots are being written, or until the next is due, are no holdup.
+            let is_in_time = self.by_snapshot.is_within_interval(cx) || is_writing();
+            let is_awaited = self.segments.is_awaited() || self.by_snapshot.is_blocking(cx) || !is_in_time;
             is_awaited
                 .then(|| (Awaited::Snapshot, format!("a snapshot, to commit the agreed steps{}", moving::writes(cx))))?
         } else if let Some(step) = self.segments.first_unsaved() {

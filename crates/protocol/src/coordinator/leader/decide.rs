@@ -9,6 +9,7 @@ use crate::coordinator::ending::{early_leavers, finish};
 use crate::coordinator::integrity::changed_state;
 use crate::coordinator::integrity::healing::{heal, order_replay, refuse_changes, reload_all};
 use crate::coordinator::integrity::result_hash::ResultHashes;
+use crate::coordinator::membership::failure_detector::unanswered_snapshot::remove_unanswering;
 use crate::coordinator::membership::{admission, failure_detector};
 use crate::coordinator::operator::decisions;
 use crate::coordinator::shared::members;
@@ -86,6 +87,10 @@ impl Leader {
             if failure_detector::is_takeover(cx, &proposal) {
                 cx.send_to_all(ToHost::Progress);
             }
+            return Some(Body::Propose(proposal));
+        }
+        let (idle, unanswering) = (cx.since(self.timing.last_agreed), self.snapshots.unanswering_workers(cx));
+        if let Some(proposal) = remove_unanswering(cx, self.census, idle, unanswering) {
             return Some(Body::Propose(proposal));
         }
         let body = self.retry_policy.decide(cx, &mut self.detector).or_else(|| self.wind_down(cx));

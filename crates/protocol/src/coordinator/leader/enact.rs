@@ -47,7 +47,7 @@ impl Leader {
                 } else if kept::is_owed(cx) {
                     self.snapshots.order_kept(cx);
                 } else {
-                    if self.durability.commits_by_snapshot(cx) && !step.finishes.commit {
+                    if self.durability.is_snapshot_due_with(cx, step) {
                         self.snapshots.order_next(cx);
                     }
                     self.snapshots.consider(cx, self.protection.filter(|_| proposal.is_none()));

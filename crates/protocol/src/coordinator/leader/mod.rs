@@ -278,7 +278,8 @@ impl Leader {
         let is_in_doubt = self.result_hashes.is_dispute_due(cx, true) || self.result_hashes.awaits_spare(cx);
         if !(is_in_doubt && self.is_saving_newest(cx)) {
             let hash = self.newest_result_hash(cx);
-            self.snapshots.handle_tick(cx, hash, &mut self.result_hashes, self.durability.is_held_back);
+            let is_awaited = self.durability.awaits_snapshot(cx);
+            self.snapshots.handle_tick(cx, hash, &mut self.result_hashes, is_awaited);
         }
         if cx.job.commit.snapshot.is_none() {
             self.snapshots.found(cx);
@@ -286,7 +287,8 @@ impl Leader {
         if cx.since(self.last_chores) >= ms(50) {
             self.last_chores = cx.now;
             self.archive_copies.advance(cx);
-            if !members::has_state(cx) {
+            // No commit record has the hash of an unlogged step, and a newcomer may have to be compared with it.
+            if !members::has_state(cx) || (cx.job.has_unlogged_steps() && !cx.job.newcomers.is_empty()) {
                 self.result_hashes.announce(cx);
             }
             // Repairs usually wait for a commit, so that workers copy while they compute. A finished job takes no new

@@ -86,8 +86,9 @@ impl Recovery {
     fn may_absent_workers_have_last_copy(&self, cx: &Context, known: &JobState, commit: &CommitRecord) -> bool {
         let members = known.membership.hosts.iter().map(|crew| crew.host.id.disk);
         let is_back = |disk| self.answers.keys().any(|host| host.disk == disk);
-        self.answers.values().all(|answer| answer.applied < Some(commit.step))
-            && !members.chain(other_holders(&cx.job, Some(known), commit)).all(is_back)
+        let is_any_absent = self.answers.values().any(|answer| answer.has_absent_worker)
+            || !members.chain(other_holders(&cx.job, Some(known), commit)).all(is_back);
+        self.answers.values().all(|answer| answer.applied < Some(commit.step)) && is_any_absent
     }
 
     /// Steps that are agreed and not committed live in the hosts' memory. Going on without them would be safe, but

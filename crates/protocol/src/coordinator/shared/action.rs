@@ -20,6 +20,8 @@ pub enum SaveMode {
     Auto,
     Log,
     Snapshots,
+    /// `--save-every`: by a snapshot this often, with no log to fall back on. Without a store it is like `Auto`.
+    Every(Duration),
 }
 
 #[derive(Clone, Debug, Default)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use twox_hash::XxHash3_64;
 
-use super::action::{Action, Config, StoreRequest};
+use super::action::{Action, Config, SaveMode, StoreRequest};
 use super::decisions::Decisions;
 use super::fleet::{Fleet, PING_EVERY, Peer};
 use super::holds::Holds;
@@ -74,6 +74,14 @@ impl Context {
     /// The writes that count. With a store, host disks are only a cache.
     pub fn sink(&self) -> Sink {
         if self.config.store.is_some() { Sink::Store } else { Sink::Disk }
+    }
+
+    /// `--save-every`, while the job has a store.
+    pub fn save_interval(&self) -> Option<Duration> {
+        match self.config.save {
+            SaveMode::Every(interval) if self.config.store.is_some() => Some(interval),
+            _ => None,
+        }
     }
 
     /// For a leader whose term has begun. A starting one must not forget ages, since its ledger may lack their steps.

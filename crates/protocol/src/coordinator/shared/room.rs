@@ -35,16 +35,17 @@ pub struct Room {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
     pub snapshot: u64,
-    /// The steps that are agreed and not committed.
+    /// The steps that are agreed and not committed, and that may be logged.
     pub pending: u64,
     pub next_step: u64,
 }
 
 impl Demand {
     pub fn of(cx: &Context) -> Self {
+        let to_log = cx.job.pending.iter().filter(|step| !step.is_unlogged);
         Self {
             snapshot: cx.job.commit.snapshot.as_ref().map_or(0, |snapshot| snapshot.bytes).max(cx.room.state_bytes),
-            pending: cx.job.pending.iter().map(|step| step.bytes()).fold(0, u64::saturating_add),
+            pending: to_log.map(|step| step.bytes()).fold(0, u64::saturating_add),
             next_step: cx.job.step_bytes().unwrap_or(0),
         }
     }

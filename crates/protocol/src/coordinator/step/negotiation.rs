@@ -300,7 +300,8 @@ impl Negotiation {
             let non_finite = earlier.then(is_non_finite);
             let step = cx.job.next_step(self.rounds.clone(), state_hash, digest, self.finishes);
             let undo = if self.has_non_finite { UndoRule::ByEntries } else { UndoRule::KnownFinite };
-            self.step = unanimous.then(|| Arc::new(AgreedStep { non_finite, undo, ..step }));
+            let is_unlogged = cx.save_interval().is_some() && !self.finishes.commit;
+            self.step = unanimous.then(|| Arc::new(AgreedStep { non_finite, undo, is_unlogged, ..step }));
         }
         self.step.clone()
     }

@@ -49,9 +49,10 @@ impl CatchUp {
         self.watch(now, true);
     }
 
-    /// A frozen state comes without the results of its steps, and a member's host must have those of every uncommitted one.
+    /// A frozen state comes without the results of its steps, and a member's host must have those of every uncommitted one
+    /// that may be logged.
     pub fn awaits_commit(&self, cx: &Context) -> bool {
-        self.loaded > cx.committed.step
+        self.loaded > cx.committed.step && !cx.job.is_unlogged(self.loaded)
     }
 
     /// The worker reports that its state is that after `step`.

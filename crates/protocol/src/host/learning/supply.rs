@@ -199,6 +199,9 @@ impl Supply {
     /// The same. Unless the worker `may_skip` steps, it loads a snapshot only if the log can't take it further.
     pub fn next_for(&mut self, cx: &mut Context, state: Option<Step>, may_skip: bool) -> Option<Feed> {
         let newest = cx.committed.snapshot.clone()?;
+        if state.is_some_and(|state| self.is_dropped(cx, state.next())) {
+            return None;
+        }
         let replays = state.filter(|&state| {
             let shortcut = cx.job.finished
                 || self.has_gap(state, newest.step)
@@ -231,12 +234,22 @@ impl Supply {
         for step in (1..=depth(cx)).map(|ahead| Step(from.0.saturating_add(ahead))) {
             let known = if step <= cx.committed.step { self.logged(cx, step) } else { cx.job.step(step) };
             let Some(known) = known.or(self.live.get(step)).filter(|_| step <= released).cloned() else { break };
+            if self.is_dropped(cx, step) {
+                break;
+            }
             self.need_step(cx, known);
         }
     }
 
+    /// Whether the members have dropped this step's results, and they are not here either. Only a later state gets a worker past it.
+    fn is_dropped(&self, cx: &Context, step: Step) -> bool {
+        let is_here = || self.steps.get(&step).is_some_and(|(_, here)| *here);
+        let is_coming = || self.live.get(step).is_some() && self.misses < MISSES_AT_MEMBERS;
+        cx.job.has_dropped_results(step) && (cx.job.must_replay() || !(is_here() || is_coming()))
+    }
+
     /// Whether the step after this state has come from the members, or is coming, as far as is known.
-    fn has_live_step_after(&self, state: Step) -> bool {
+    pub fn has_live_step_after(&self, state: Step) -> bool {
         self.live.get(state.next()).is_some() && self.misses < MISSES_AT_MEMBERS
     }
 
@@ -406,7 +419,8 @@ impl Supply {
     /// are about to go.
     pub fn end_pass(&mut self, cx: &mut Context, starting: bool) {
         let last = cx.job.finished;
-        let prefetches = starting && self.from_members.frozen_id().is_none();
+        let will_copy_from_members = cx.job.has_unlogged_steps() && self.is_job_moving(cx);
+        let prefetches = starting && self.from_members.frozen_id().is_none() && !will_copy_from_members;
         if prefetches && (self.image.is_some() || !self.prefetched || last) && cx.committed.snapshot.is_some() {
             self.prefetched = true;
             // An image that has arrived and been replaced would hold the log, although no worker is there to apply it.
@@ -433,6 +447,9 @@ impl Supply {
         let oldest = asked.first().copied();
         let last_unneeded = self.end_pass_from_members(cx, oldest, starting);
         self.live.trim(cx, last_unneeded);
+        if cx.job.must_replay() {
+            self.live.retain(|step| !cx.job.is_unlogged(step));
+        }
         self.measure(cx, oldest);
         let wanted =
             oldest.filter(|oldest| *oldest < cx.committed.step || self.image.as_ref().is_some_and(|(_, here)| !here));
@@ -448,6 +465,9 @@ impl Supply {
         // Every worker keeps its own window. One that lost it to a slower worker would ask again in every pass.
         let is_wanted = |step: &Step| {
             let nearest = asked.range(..*step).next_back();
+            if cx.job.has_dropped_results(*step) {
+                return nearest.is_some_and(|from| step.0 <= from.0 + reach) && !cx.job.must_replay();
+            }
             let is_asked = nearest.is_some_and(|from| step.0 <= from.0 + reach || step.0 + reach > cx.committed.step.0);
             let is_asked = is_asked || self.relaying.keeps_step(cx, image, *step);
             // The leader may have any host save a step that is not committed yet.
@@ -459,6 +479,8 @@ impl Supply {
         // A host that only follows the attempts has been sent the shards of steps that it may not apply yet.
         let uncommitted = (cx.committed.step.0..cx.job.agreed.0).rev();
         let uncommitted = uncommitted.map_while(|before| cx.job.step(Step(before + 1)));
+        let held_after = cx.job.results_held_after();
+        let uncommitted = uncommitted.filter(|step| !step.is_unlogged || step.step > held_after);
         let attempts = self.steps.values().map(|(step, _)| step).chain(uncommitted).map(|step| step.attempt);
         let attempts = attempts.chain(self.live.attempts());
         let keep = Keep {

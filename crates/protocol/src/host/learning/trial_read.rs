@@ -110,7 +110,9 @@ impl TrialRead {
             (self.kept_after, self.reached) = (Some(snapshot.step), None);
         }
         let mut reached = self.reached.unwrap_or_default().max(snapshot.step);
-        while reached < cx.job.agreed
+        // Unlogged steps are given up in place of a replay, so the committed state is all that is needed.
+        let last = if cx.job.has_unlogged_steps() { cx.committed.step } else { cx.job.agreed };
+        while reached < last
             && let Some(Feed::Apply(step)) = supply.next_for(cx, Some(reached), false)
             && !self.copy.as_ref().is_some_and(|copy| copy.is_busy(cx))
         {
@@ -119,7 +121,7 @@ impl TrialRead {
         }
         self.reached = Some(reached);
         let is_answer_wanted = self.is_for_repeat || !cx.job.must_replay();
-        self.is_complete = reached == cx.job.agreed && !self.is_writing(cx);
+        self.is_complete = reached == last && !self.is_writing(cx);
         if self.is_writing(cx) {
             supply.note_progress(cx.now);
         } else if self.is_complete && is_answer_wanted && !std::mem::replace(&mut self.is_answered, true) {

@@ -41,6 +41,10 @@ impl Worker {
         if !record.must_replay() {
             return false;
         }
+        // No replay is possible, and the step is given up only once no worker has its result.
+        if record.has_unlogged_steps() {
+            return self.sent == Some(record.agreed);
+        }
         let has_computed = self.computed == Some(record.last_agreed);
         if record.veteran_count() == 0 {
             let may_be_contradicted =

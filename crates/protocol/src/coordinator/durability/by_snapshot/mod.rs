@@ -2,6 +2,7 @@
 //!
 //! The hosts keep the results of uncommitted steps in memory, as always, and only don't write them. So the log can go on
 //! from the last commit at any moment, and takeovers and replays need no other rules. See journal/commits-by-snapshot.md.
+//! `--save-every` differs in both respects: see `interval.rs`.
 //!
 //! The first row that applies says what saves the agreed steps:
 //!
@@ -15,11 +16,13 @@
 //! | any other | the log |
 
 mod choice;
+mod interval;
 mod log_rate;
 
 use std::time::Duration;
 
 use self::choice::{Choice, Sample};
+use self::interval::SnapshotTimes;
 use self::log_rate::LogRate;
 use super::Snapshots;
 use super::log::segments::{Intake, SegmentWriter, Written};
@@ -86,6 +89,7 @@ pub struct BySnapshot {
     /// The id of the last snapshot that was begun, and when that was.
     begun: Option<(u64, Time)>,
     last_sample: Option<Sample>,
+    snapshot_times: SnapshotTimes,
     /// How many commits by snapshot in a row have left a learner behind.
     overtakings: u32,
     /// The newest step that has had to wait for room in the window.
@@ -102,6 +106,7 @@ impl BySnapshot {
             log_rate: LogRate::new(cx.now),
             begun: None,
             last_sample: None,
+            snapshot_times: SnapshotTimes::default(),
             overtakings: 0,
             blocked: None,
             unblocked: cx.now,
@@ -112,7 +117,8 @@ impl BySnapshot {
     pub fn is_chosen(&self, cx: &Context) -> bool {
         is_possible(cx)
             && match cx.config.save {
-                SaveMode::Auto => self.choice.is_snapshots(),
+                SaveMode::Every(_) if cx.save_interval().is_some() => true,
+                SaveMode::Auto | SaveMode::Every(_) => self.choice.is_snapshots(),
                 SaveMode::Log => false,
                 SaveMode::Snapshots => true,
             }
@@ -120,11 +126,33 @@ impl BySnapshot {
 
     /// Whether a snapshot may commit steps that are in no log.
     pub fn is_on(&self, cx: &Context) -> bool {
-        self.is_chosen(cx) && self.overtakings < MOST_OVERTAKINGS
+        has_no_log(cx) || (self.is_chosen(cx) && self.overtakings < MOST_OVERTAKINGS)
+    }
+
+    /// Whether a snapshot is to be ordered with this step, which has just been agreed.
+    pub fn is_due_with(&self, cx: &Context, step: &AgreedStep) -> bool {
+        if has_no_log(cx) {
+            cx.job.has_unlogged_steps() && interval::are_old_within(cx, self.step_time())
+        } else {
+            self.is_on(cx) && !step.finishes.commit
+        }
+    }
+
+    /// Whether unlogged steps have waited for their snapshot no longer than they are meant to.
+    pub fn is_within_interval(&self, cx: &Context) -> bool {
+        cx.save_interval().is_some_and(|interval| cx.ages.commit_lag() < interval + self.snapshot_times.usual())
+    }
+
+    fn step_time(&self) -> Duration {
+        self.log_rate.typical().map_or(Duration::ZERO, |step| step.took)
     }
 
     pub fn bounds(&self, cx: &Context, room: Option<u64>, step: &AgreedStep) -> Bounds {
-        if self.is_chosen(cx) { Bounds::of_snapshots(room) } else { Bounds::of_log(room, step.bytes()) }
+        match cx.save_interval() {
+            Some(interval) => Bounds::of_log(room, step.bytes()).lasting(interval + self.snapshot_times.usual()),
+            None if self.is_chosen(cx) => Bounds::of_snapshots(room),
+            None => Bounds::of_log(room, step.bytes()),
+        }
     }
 
     /// Every member's host has the results of this step.
@@ -152,6 +180,10 @@ impl BySnapshot {
         }
         let Some(snapshot) = cx.committed.snapshot.clone() else { return };
         let Some((_, began)) = self.begun.take_if(|(id, _)| *id == snapshot.id) else { return };
+        self.snapshot_times.push(cx.since(began));
+        if has_no_log(cx) {
+            return;
+        }
         if cx.committed.is_unlogged && cx.committed.step > before.step && has_learner_behind(cx) {
             self.overtakings += 1;
         }
@@ -180,12 +212,14 @@ impl BySnapshot {
     }
 
     /// Returns what the log is to take, and orders a snapshot if somebody waits for one.
+    /// `do_steps_pause`: none is agreed until the store has been changed.
     pub fn handle_tick(
         &mut self,
         cx: &mut Context,
         log: &mut SegmentWriter,
         snapshots: &mut Snapshots,
         room: Option<u64>,
+        do_steps_pause: bool,
     ) -> Intake {
         for Written { segment, took } in log.take_written() {
             // A step in `commit` waits for its log in any case.
@@ -195,6 +229,21 @@ impl BySnapshot {
         }
         if let Some(id) = snapshots.taking_id().filter(|id| self.begun.is_none_or(|(known, _)| known != *id)) {
             self.begun = Some((id, cx.now));
+        }
+        if has_no_log(cx) {
+            if cx.job.has_unlogged_steps() && !snapshots.is_taking() {
+                let Facts { is_awaited, do_steps_run, .. } = self.facts(cx, log, snapshots);
+                let facts = interval::Facts {
+                    is_awaited: is_awaited || do_steps_pause,
+                    do_steps_run,
+                    is_old: interval::are_old_within(cx, Duration::ZERO),
+                    is_needed_to_go_on: interval::is_needed_to_go_on(cx),
+                };
+                if facts.call_for_snapshot_now() {
+                    snapshots.order_from_members(cx);
+                }
+            }
+            return Intake::Everything;
         }
         if !self.is_chosen(cx) {
             return self.log_intake(cx);
@@ -222,7 +271,9 @@ impl BySnapshot {
     fn log_intake(&self, cx: &Context) -> Intake {
         let twice = |sample: Sample| sample.bytes.saturating_mul(2);
         match (self.choice.slow_segment(), self.last_sample) {
-            _ if cx.config.save != SaveMode::Auto || !is_possible(cx) => Intake::Everything,
+            _ if matches!(cx.config.save, SaveMode::Log | SaveMode::Snapshots) || !is_possible(cx) => {
+                Intake::Everything
+            }
             (Some(slow), _) => Intake::UpTo(twice(slow).min(SHORT_SEGMENT)),
             (None, Some(last)) => Intake::UpTo(twice(last).max((2.0 * last.rate()) as u64).max(SHORTEST_SEGMENT)),
             (None, None) => Intake::UpTo(SHORTEST_SEGMENT),
@@ -230,7 +281,7 @@ impl BySnapshot {
     }
 
     fn facts(&self, cx: &Context, log: &SegmentWriter, snapshots: &Snapshots) -> Facts {
-        let patience = STANDSTILL + 2 * self.log_rate.typical().map_or(Duration::ZERO, |step| step.took);
+        let patience = STANDSTILL + 2 * self.step_time();
         let snapshot = if snapshots.has_moved_within(cx, patience) {
             SnapshotState::Moving
         } else if snapshots.is_taking() || snapshots.failures > 0 {
@@ -253,10 +304,13 @@ impl BySnapshot {
 
     pub fn status(&self, cx: &Context) -> Saving {
         let reason = match (cx.config.save, self.last_sample) {
+            _ if let Some(interval) = cx.save_interval() => format!("--save-every is {} s", interval.as_secs_f64()),
+            _ if has_no_log(cx) => "the last leader had --save-every".into(),
             (SaveMode::Log, _) => "--save is `log`".into(),
             _ if !is_possible(cx) => "the job has yet to save a snapshot".into(),
             _ if self.is_chosen(cx) && !self.is_on(cx) => "a worker needs it to catch up".into(),
             (SaveMode::Snapshots, _) => "--save is `snapshots`".into(),
+            (SaveMode::Every(_), _) if !self.is_chosen(cx) => "--save-every has no effect without a store".into(),
             _ if !self.is_chosen(cx) => "snapshots would be no quicker".into(),
             (_, None) => "the last leader did so".into(),
             (_, Some(sample)) => format!(
@@ -272,6 +326,11 @@ impl BySnapshot {
 /// Format 4 can't describe such a commit.
 pub fn is_possible(cx: &Context) -> bool {
     cx.job.format > Format::V4 && cx.job.commit.snapshot.is_some()
+}
+
+/// Whether the rules of `interval.rs` apply.
+fn has_no_log(cx: &Context) -> bool {
+    cx.save_interval().is_some() || cx.job.has_unlogged_steps()
 }
 
 /// Whether some host is catching up from a state before the committed one.

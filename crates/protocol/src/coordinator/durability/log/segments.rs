@@ -109,7 +109,8 @@ impl SegmentWriter {
 
     /// Whether the unsaved steps are left to a snapshot.
     pub fn is_paused(&self) -> bool {
-        self.intake == Intake::Paused && self.unsaved().next().is_some_and(|first| !first.step.finishes.commit)
+        let is_left = |step: &AgreedStep| step.is_unlogged || (self.intake == Intake::Paused && !step.finishes.commit);
+        self.unsaved().next().is_some_and(|first| is_left(&first.step))
     }
 
     pub fn take_written(&mut self) -> Vec<Written> {
@@ -327,7 +328,7 @@ impl SegmentWriter {
 
     /// Takes as many of the unsaved steps as have most of their holders in common.
     fn begin(&self, cx: &mut Context) -> Option<Writing> {
-        let mut unsaved = self.unsaved().peekable();
+        let mut unsaved = self.unsaved().take_while(|it| !it.step.is_unlogged).peekable();
         let mut room = match self.intake {
             Intake::Everything => u64::MAX,
             Intake::UpTo(bytes) => bytes,

@@ -1,13 +1,13 @@
-//! Agreed steps that are not saved, and whose hosts are all gone.
+//! Agreed steps that are not saved, and whose hosts are all gone. Unlogged steps go with the last worker that has applied them.
 
 use std::time::Duration;
 
 use super::segments::SegmentWriter;
 use crate::clock::ms;
 use crate::coordinator::durability::MEMBER_SILENT;
-use crate::coordinator::shared::fleet::REDIAL;
+use crate::coordinator::shared::fleet::{Peer, REDIAL};
 use crate::coordinator::{Context, Restart};
-use crate::{HostId, Time};
+use crate::{HostId, Step, Time};
 
 /// How long an agreed step may have no holder before it is given up, if other hosts could go on.
 pub const STRANDED: Duration = ms(1_000);
@@ -21,6 +21,8 @@ pub struct StrandedSteps {
     stranded_for: Duration,
     /// The last tick, if the time since then counts.
     counted_until: Option<Time>,
+    /// The newest unlogged step at that tick. Heartbeats tell of it only a moment after its agreement.
+    newest_unlogged: Option<Step>,
 }
 
 impl StrandedSteps {
@@ -30,6 +32,10 @@ impl StrandedSteps {
 
     /// Only a new term gives steps up, since its fence records that for ever.
     pub fn handle_tick(&mut self, cx: &Context, segments: &SegmentWriter, is_held_back: bool) -> Option<Restart> {
+        let newest_unlogged = cx.job.newest_unlogged().map(|step| step.step);
+        if self.newest_unlogged != newest_unlogged {
+            *self = Self { newest_unlogged, ..Self::default() };
+        }
         // A silent member is removed only once somebody could take its place, and no learner can without its steps.
         let longest_silence = MEMBER_SILENT.max(cx.config.patience.unwrap_or_default());
         let is_there = |host: &HostId| {
@@ -38,9 +44,22 @@ impl StrandedSteps {
             cx.fleet.is_heard(cx.now, *host) || (is_member && may_return)
         };
         // Steps that are held back wait for a snapshot, which takes a worker that has been given them.
-        let stranded = segments.first_stranded(is_held_back, is_there);
+        let (stranded, unreachable) = match newest_unlogged {
+            Some(step) => {
+                let is_unreachable = !cx.fleet.heard(cx.now).any(|peer| has_unlogged_steps(cx, peer));
+                let may_return = |host: HostId| match cx.fleet.get(host).filter(|_| cx.fleet.is_heard(cx.now, host)) {
+                    Some(peer) => peer.beat.silent.iter().any(|(_, silence)| *silence < longest_silence),
+                    None => is_there(&host),
+                };
+                let is_stranded = is_unreachable && !cx.job.membership.hosts.iter().any(|it| may_return(it.host.id));
+                (is_stranded.then_some(step), is_unreachable.then_some(step))
+            }
+            None => (
+                segments.first_stranded(is_held_back, is_there),
+                segments.first_stranded(is_held_back, |host| cx.fleet.is_heard(cx.now, *host)),
+            ),
+        };
         let has_others = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.alive.is_empty());
-        let unreachable = segments.first_stranded(is_held_back, |host| cx.fleet.is_heard(cx.now, *host));
         self.unreachable_since =
             (has_others && unreachable.is_some()).then(|| self.unreachable_since.unwrap_or(cx.now));
         let elapsed = self.counted_until.map_or(Duration::ZERO, |tick| cx.since(tick));
@@ -48,9 +67,18 @@ impl StrandedSteps {
         self.stranded_for = stranded.map_or(Duration::ZERO, |_| self.stranded_for + elapsed);
         let step = stranded?;
         let is_due = has_others && !may_be_last_copy(cx) && self.stranded_for >= STRANDED && cx.now >= REDIAL;
-        let why = format!("step {step} is not saved, and every host that had it is gone");
+        let why = match newest_unlogged {
+            Some(_) => format!("step {step} is in no log, and no worker that can be relied on has its result"),
+            None => format!("step {step} is not saved, and every host that had it is gone"),
+        };
         is_due.then_some(Restart { why, is_trusted: true })
     }
+}
+
+fn has_unlogged_steps(cx: &Context, peer: &Peer) -> bool {
+    let mut from_newest = cx.job.pending.iter().rev();
+    let decisive = from_newest.find(|step| step.is_unlogged || Some(step.attempt) == peer.beat.holds);
+    decisive.is_some_and(|step| Some(step.attempt) == peer.beat.holds)
 }
 
 /// Whether absent workers that have applied agreed steps may have the only copy of the committed ones. They would drop it if

@@ -11,12 +11,12 @@ use crate::saved::AgreedStep;
 
 const LONGEST: Duration = ms(10_000);
 /// A step may have to wait for the snapshot that is being saved, and then for its own.
-const LONGEST_BY_SNAPSHOT: Duration = ms(60_000);
+pub const LONGEST_BY_SNAPSHOT: Duration = ms(60_000);
 const USUAL_BYTES: u64 = 512 << 20;
 /// One segment of large steps is being committed, the next is being written, and a third is gathering. Each may have two.
 const LARGE_STEPS: u64 = 6;
 /// Each step takes room in the job's state, however small its results.
-const MOST_STEPS: usize = 1_024;
+pub const MOST_STEPS: usize = 1_024;
 
 /// How far the steps may run ahead of the commits.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +34,11 @@ impl Bounds {
 
     pub fn of_snapshots(room: Option<u64>) -> Self {
         Self { longest: LONGEST_BY_SNAPSHOT, most_bytes: room.unwrap_or(USUAL_BYTES) }
+    }
+
+    /// The same bytes, and another time.
+    pub fn lasting(self, longest: Duration) -> Self {
+        Self { longest, ..self }
     }
 
     /// The bytes in a full window, if steps of this size come at this interval.
@@ -54,7 +59,7 @@ pub struct Window(VecDeque<Entry>);
 
 impl Window {
     pub fn push(&mut self, step: &AgreedStep) {
-        self.0.push_back(Entry { step: step.step, bytes: step.bytes() });
+        self.0.push_back(Entry { step: step.step, bytes: held_bytes(step) });
     }
 
     pub fn handle_committed(&mut self, step: Step) {
@@ -63,9 +68,14 @@ impl Window {
 
     /// Whether this step may be agreed, if the oldest has waited `lag` for its commit. An empty window takes a step of any size.
     pub fn has_room(&self, lag: Duration, step: &AgreedStep, bounds: Bounds) -> bool {
-        let bytes = self.0.iter().map(|entry| entry.bytes).fold(step.bytes(), u64::saturating_add);
+        let bytes = self.0.iter().map(|entry| entry.bytes).fold(held_bytes(step), u64::saturating_add);
         self.0.is_empty() || (lag < bounds.longest && bytes <= bounds.most_bytes && self.0.len() < MOST_STEPS)
     }
+}
+
+/// The bytes that every member's host holds until the step is committed.
+fn held_bytes(step: &AgreedStep) -> u64 {
+    if step.is_unlogged { 0 } else { step.bytes() }
 }
 
 #[cfg(test)]

@@ -166,6 +166,12 @@ impl Snapshots {
         self.taking.iter_mut().for_each(|taking| taking.handle_copy_progress(now));
     }
 
+    /// The workers that have long been asked to hash their states for the snapshot that is being taken.
+    pub fn unanswering_workers(&self, cx: &Context) -> impl Iterator<Item = WorkerId> {
+        let is_overdue = cx.since(self.began) >= STALL / 2 + time_to_hash(self.state_bytes);
+        self.taking.iter().filter(move |_| is_overdue).flat_map(Taking::awaited_workers)
+    }
+
     /// Whether no snapshot of the members is to be expected soon.
     pub fn is_failing(&self, cx: &Context) -> bool {
         let failure = self.taking.as_ref().and_then(|taking| taking.write_failure.as_ref());
@@ -237,6 +243,7 @@ impl Snapshots {
             || protection.log_description >= USUAL_LOG_DESCRIPTION
             || cx.job.commit.log_since_snapshot().count() >= USUAL_SEGMENTS;
         // One that was given up is still due.
+        let long = long && !cx.job.has_unlogged_steps();
         if long || cx.job.commit.replays_format_4() || self.failures > 0 || self.needs_repair(cx, protection) {
             self.order_from_members(cx);
         }

@@ -212,6 +212,10 @@ impl Taking {
         self.last_writing = now;
     }
 
+    pub fn awaited_workers(&self) -> impl Iterator<Item = WorkerId> {
+        self.proof.awaited()
+    }
+
     pub fn involves(&self, host: HostId) -> bool {
         self.saved.is_none() && self.orders.contains_key(&host)
     }

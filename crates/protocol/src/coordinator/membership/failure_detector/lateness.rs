@@ -234,7 +234,9 @@ impl LateMembers {
         let job = &cx.job;
         let pace_is_known = job.typical_ms > 0;
         // Members that wait for a commit look as if they were computing.
-        if !job.can_step() || self.step_began.0 != job.agreed || cx.committed.step < job.agreed {
+        let is_any_flushing = || job.membership.hosts.iter().any(|crew| flushing(cx, crew).next().is_some());
+        let may_await_commit = cx.committed.step < job.agreed && (!job.is_unlogged(job.agreed) || is_any_flushing());
+        if !job.can_step() || self.step_began.0 != job.agreed || may_await_commit {
             self.step_began = (job.agreed, cx.now);
         }
         let is_overdue = self.is_overdue(cx);
@@ -309,7 +311,7 @@ impl LateMembers {
     }
 
     fn is_overdue(&self, cx: &Context) -> bool {
-        let limit = (ms(cx.job.typical_ms.into()) * OVERDUE.0).max(OVERDUE.1).max(lateness(cx));
+        let limit = overdue_after(cx);
         self.step_began.0 == cx.job.agreed && cx.since(self.step_began.1) >= limit && !self.awaits_replay(cx)
     }
 
@@ -318,6 +320,11 @@ impl LateMembers {
         let all_new = cx.job.newcomers.len() == cx.job.membership.len();
         self.first_step.stall(cx.job.agreed).filter(|_| all_new || self.is_overdue(cx))
     }
+}
+
+/// How long a step may last that no member finishes.
+pub fn overdue_after(cx: &Context) -> Duration {
+    (ms(cx.job.typical_ms.into()) * OVERDUE.0).max(OVERDUE.1).max(lateness(cx))
 }
 
 /// Whether members without samples take over from late ones, which starts every `timeout` again. That can't go on for

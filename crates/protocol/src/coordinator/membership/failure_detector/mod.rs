@@ -6,6 +6,7 @@ mod ended_loops;
 mod lateness;
 mod reputation;
 mod silence;
+pub mod unanswered_snapshot;
 mod verdict;
 
 use std::time::Duration;

@@ -123,14 +123,14 @@ impl Supply {
         if is_slow_at_kept_step || (self.is_job_moving(cx) && self.is_worth_asking(cx, state)) {
             let own = &mut self.from_members;
             // Another worker of this host goes on replaying for as long as it is a spare.
-            let is_only_way = matches!(own.stage, Stage::Replaying) && cx.committed.is_unlogged;
+            let is_only_way = matches!(own.stage, Stage::Replaying) && cx.has_no_log();
             if (matches!(own.stage, Stage::Idle) || is_only_way) && cx.now >= own.not_before {
                 (own.stage, own.requests, own.tries) = (Stage::Asking, own.requests.wrapping_add(1), own.tries + 1);
             }
             if matches!(own.stage, Stage::Asking) {
                 own.last_use.0 = cx.now;
             }
-            if cx.committed.is_unlogged {
+            if cx.has_no_log() {
                 return None;
             }
         }
@@ -172,13 +172,13 @@ impl Supply {
 
     /// While there is a log, a host whose worker has an uncommitted step must be able to save that step.
     fn may_load(&self, cx: &Context, frozen: &Manifest) -> bool {
-        let may_be_ahead = cx.committed.is_unlogged && !cx.has_answered_inquiry;
+        let may_be_ahead = cx.has_no_log() && !cx.has_answered_inquiry;
         let last = if may_be_ahead { cx.released() } else { cx.committed.step };
         self.is_proved(cx, frozen) == Some(true) && frozen.step <= last
     }
 
     /// Whether further steps are to be expected without the help of any learner.
-    fn is_job_moving(&self, cx: &Context) -> bool {
+    pub(super) fn is_job_moving(&self, cx: &Context) -> bool {
         let job = &cx.job;
         let is_recent = cx.since(self.newest.1) < WORKER_AWAY + 3 * ms(job.typical_ms.into());
         let is_in_doubt = job.dispute != Dispute::None || job.wants_second_opinion();
@@ -198,7 +198,7 @@ impl Supply {
         }
         let way = match state.filter(|state| has_log_after(cx, *state)) {
             Some(state) => self.way_from(cx, state, 0),
-            None if cx.committed.is_unlogged || self.from_members.is_preferred => return true,
+            None if cx.has_no_log() || self.from_members.is_preferred => return true,
             None => match &self.image {
                 Some((image, _)) => self.way_from(cx, image.step, self.image_bytes_left(cx).unwrap_or(0)),
                 None => self.way_from(cx, snapshot.step, snapshot.bytes),
@@ -285,5 +285,5 @@ impl Supply {
 }
 
 fn has_log_after(cx: &Context, state: Step) -> bool {
-    state > cx.committed.step || cx.committed.replays_from(state)
+    (state > cx.committed.step || cx.committed.replays_from(state)) && !cx.job.has_dropped_results(state.next())
 }
