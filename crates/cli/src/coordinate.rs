@@ -69,6 +69,12 @@ pub struct JobArgs {
     /// How steps are committed. `auto` uses the log while that keeps up, and otherwise saves snapshots back to back.
     #[arg(long, value_enum, default_value_t = Save::Auto)]
     save: Save,
+    // Frees the hosts of the log: they write no results, and hold those of two steps. It is off because a blackout, or a
+    // result that only a replay could check, then costs up to this interval. Turn it on when the gradients are too large
+    // to log. See journal/save-every.md.
+    /// Keep no log, and commit by a snapshot this often. A blackout costs up to this time and that of one snapshot. It needs --store.
+    #[arg(long, value_name = "SECONDS", value_parser = positive_seconds, conflicts_with = "save")]
+    save_every: Option<Duration>,
     // Lets a run go back, as after a loss spike. It is off because each kept step takes the state's size for good, and
     // the step after it waits until it is saved. Turn it on for any long run. See journal/kept-steps.md.
     /// Keep a snapshot of exactly every Nth step, for `export --step` and `fork`. The job remembers this; 0 keeps no further step.
@@ -108,6 +114,10 @@ pub fn seconds(text: &str) -> anyhow::Result<Duration> {
     Ok(Duration::from_secs_f64(seconds))
 }
 
+fn positive_seconds(text: &str) -> anyhow::Result<Duration> {
+    seconds(text).ok().filter(|time| !time.is_zero()).context("must be a number above 0, and at most 1000000")
+}
+
 impl JobArgs {
     /// The default of every flag but `--store`.
     pub fn with_store(store: Option<String>) -> anyhow::Result<Self> {
@@ -126,7 +136,12 @@ impl JobArgs {
     ) -> anyhow::Result<Shell> {
         let limits = Limits { min_workers: self.min_workers, max_workers: self.max_workers.unwrap_or(u32::MAX) };
         ensure!(limits.min_workers <= limits.max_workers, "--min-workers is more than --max-workers");
+        ensure!(
+            self.save_every.is_none() || self.store.is_some(),
+            "--save-every needs a store\nhint: add --store URL, such as file://DIR on one machine, or use --save snapshots"
+        );
         let save = match self.save {
+            _ if let Some(interval) = self.save_every => SaveMode::Every(interval),
             Save::Auto => SaveMode::Auto,
             Save::Log => SaveMode::Log,
             Save::Snapshots => SaveMode::Snapshots,
