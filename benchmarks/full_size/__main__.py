@@ -22,6 +22,8 @@ from .run import Run
 
 #: The least --memory for this model is so many steps, and so many more for each worker.
 BUDGET_STEPS, STEPS_PER_WORKER = 10, 3
+#: Without a log, a host also needs room for a copy of the state.
+STEPS_FOR_A_JOINER = 3
 #: For the tensors' names and shapes.
 BUDGET_SLACK_GB = 0.01
 
@@ -38,12 +40,16 @@ def main() -> int:
     parser.add_argument("--compute-s", type=float, default=0, help="the least time that a step's gradients take")
     parser.add_argument("--hosts", type=int, default=0, help="run so many hosts, with a coordinator and a store")
     parser.add_argument("--save", default="auto", help="the coordinator's --save")
+    parser.add_argument("--save-every", metavar="SECONDS", help="the coordinator's --save-every, in place of that")
     parser.add_argument("--host-memory-gb", type=float, help="each host's --memory (about the least that it accepts)")
     parser.add_argument("--host-disk-gb", type=float, default=1, help="each host's --disk")
     options = parser.parse_args()
     step_bytes = 4 * sum(model.sizes(options.scale).values())
     if options.host_memory_gb is None:
-        options.host_memory_gb = (BUDGET_STEPS + STEPS_PER_WORKER * options.workers) * step_bytes / GB + BUDGET_SLACK_GB
+        steps = BUDGET_STEPS + STEPS_PER_WORKER * options.workers
+        if options.save_every or options.save == "snapshots":
+            steps += STEPS_FOR_A_JOINER
+        options.host_memory_gb = steps * step_bytes / GB + BUDGET_SLACK_GB
     options.out = options.out.resolve()
     options.data = (options.data or options.out / "data").resolve()
     options.out.mkdir(parents=True)

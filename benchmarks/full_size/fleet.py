@@ -27,7 +27,9 @@ class Fleet:
         (run.data / "store").mkdir()
 
     def start_coordinator(self) -> None:
-        flags = ["--dir", self.run.data / "coordinator", "--store", self.store, "--save", self.run.options.save]
+        options = self.run.options
+        saving = ["--save-every", options.save_every] if options.save_every else ["--save", options.save]
+        flags = ["--dir", self.run.data / "coordinator", "--store", self.store, *saving]
         self.run.start("coordinator", "coordinator", "--listen", self.address, *flags)
 
     def start_host(self, name: str, until: int) -> None:

@@ -22,6 +22,7 @@ from fleet import INSTEP, Relay, change_disks, send, shell, sizes, start, until
 from jobs import PATIENT, not_again, unless_control
 
 BY_SNAPSHOT, TO_SNAPSHOTS, TO_THE_LOG = "commits by snapshot", "a switch to snapshots", "a switch to the log"
+WITHOUT_A_LOG = "commits under --save-every"
 DELEGATES, ZONES, LANES, EARLY = "delegates", "zones", "several lanes", "a step that is released before the ledger has it"
 UNCOVERED, FROM_MEMORY, HERD = "a result whose hashers are lost", "a join from memory", "a herd"
 EVALUATION, NOTICE, MIGRATION, BUDGET = "a shared evaluation", "a notice in a file", "a migration", "a full budget"
@@ -37,6 +38,7 @@ def taken(judge):
     for old, new in zip(answers, answers[1:]):
         ways = [(answer["saving"] or {}).get("by") for answer in (old, new)]
         signs[BY_SNAPSHOT] += ways == ["snapshots"] * 2 and old["committed"] < new["committed"] == new["snapshot"]
+        signs[WITHOUT_A_LOG] += "--save-every" in str(new["saving"]) and old["committed"] < new["committed"]
         signs[TO_SNAPSHOTS] += ways == ["log", "snapshots"] and "MB/s" in new["saving"]["reason"]
         signs[TO_THE_LOG] += ways == ["snapshots", "log"] and "no quicker" in new["saving"]["reason"]
         signs[DELEGATES] += any(other not in (None, own) for own, other in zip(new["name"], new["delegate"]))
@@ -219,7 +221,7 @@ def long_evaluation(job):
 def joins_from_memory(job):
     """Hosts join far behind the last snapshot, while a donor or the leader is killed, or a donor has drifted."""
     *members, joiner = job.hosts
-    if is_unlogged := "--save snapshots" in job.flags:
+    if is_unlogged := "--save snapshots" in job.flags or "--save-every" in job.flags:
         Relay(job).put_s = 0.5
 
     def set_line(mbit):

@@ -193,6 +193,24 @@ def tight_memory(job):
     job.expect("D94", 20e6 < max(used) <= 85e6, f"a host with `--memory 85MB` used {max(used)} bytes")
 
 
+# Without a log
+
+
+def blackouts_without_a_log(job):
+    """Under `--save-every 4`, every worker or every machine is lost. So is the store, for a while."""
+    job.begin()
+    for victims in job.hosts, job.hosts + job.coordinators:
+        time.sleep(job.chance.uniform(0, 4))
+        with unless_control(job, job.killed(victims, "empty")) as text:
+            pass
+        job.is_whole("D36", text)
+    with job.paused(job.s3) as text:
+        time.sleep(10)
+        job.expect("D8", not job.step("apply") < (time.sleep(2) or job.step("apply")), f"steps went on 10 s into {text}")
+    job.is_whole("D39", text)
+    job.end()
+
+
 # Notices
 
 
@@ -224,7 +242,13 @@ def plan():
         needed_member_hangs: dict(hosts=3, store="file", flags="--min-workers 2", own_flags=notices),
     }
     campaigns = {"by_snapshot_without_a_store": (dict(on_disks, each=2, keeps=(100, 5)), 0.4)}
+    without_a_log = dict(store="s3", own_flags=notices, takes=[paths.WITHOUT_A_LOG])
+    short[blackouts_without_a_log] = dict(without_a_log, hosts=3, flags="--save-every 4")
+    campaigns["without_a_log"] = dict(without_a_log, hosts=5, each=2, standbys=True, flags="--save-every 2"), 0.4
     tight, variants = dict(hosts=3, each=2, size=3_000_000, sent=1_000_000, compute=0.1, own_flags=["--memory 85MB"]), {}
+    patient = dict(without_a_log, hosts=4, flags=f"{PATIENT} --save-every 5")
+    variants["notice_to_all_without_a_log"] = dict(patient), paths.notice_to_all
+    variants["joins_without_a_log"] = dict(patient, size=1_000_000, takes=[paths.FROM_MEMORY]), paths.joins_from_memory
     for name, layout in ("", dict(store="s3")), ("_by_snapshot", dict(store="s3", flags=snapshots)), ("_on_disks", {}):
         variants[f"tight_memory{name}"] = tight | layout, tight_memory
     return {job.__name__: (layout, job) for job, layout in short.items()} | campaigns | variants

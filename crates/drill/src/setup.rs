@@ -181,6 +181,7 @@ fn secure_disks(args: &Args, workload: &mut Workload, layout: &Layout, progress:
 fn commands(args: &Args, workload: &Workload) -> Result<Commands, String> {
     let program = std::env::current_exe().map_err(|error| format!("can't find this program: {error}"))?;
     let etcd = (workload.fleet.coordinators > 1).then(instep_storage::etcd_member::binary).transpose();
+    let save_every = workload.fleet.save_every_s.map(|seconds| format!("--save-every {seconds}"));
     let words = |flags: &[String]| {
         let no_tls = args.security.no_tls.then(|| "--no-tls".to_owned());
         flags.iter().flat_map(|flags| flags.split_whitespace()).map(str::to_owned).chain(no_tls).collect()
@@ -197,7 +198,7 @@ fn commands(args: &Args, workload: &Workload) -> Result<Commands, String> {
         is_own_store: workload.fleet.store && args.store.is_none(),
         token: token(args)?,
         no_tls: args.security.no_tls,
-        coordinator_flags: words(&args.coordinator_flags),
+        coordinator_flags: words(&[&args.coordinator_flags, save_every.as_slice()].concat()),
         agent_flags: words(&args.agent_flags),
     })
 }

@@ -65,6 +65,9 @@ pub struct Fleet {
     /// The most megabytes a second that one connection to the store carries, and that all do together.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub store_mb_s: Option<[f64; 2]>,
+    /// The coordinators' `--save-every`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub save_every_s: Option<f64>,
 }
 
 impl Fleet {

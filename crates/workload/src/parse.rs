@@ -73,6 +73,12 @@ impl Workload {
             (!(1..=15).contains(&fleet.coordinators), "fleet.coordinators", "must be from 1 to 15"),
             (fleet.store_ms.is_some() && !fleet.store, "fleet.store_ms", "it needs `fleet.store` to be true"),
             (!fleet.store_ms.is_none_or(is_delay), "fleet.store_ms", "must be [median, 99th percentile], or [0, 0]"),
+            (fleet.save_every_s.is_some() && !fleet.store, "fleet.save_every_s", "it needs `fleet.store` to be true"),
+            (
+                !fleet.save_every_s.is_none_or(|it| it > 0.0 && it <= 1e6),
+                "fleet.save_every_s",
+                "it must be above 0, and at most 1000000",
+            ),
             (fleet.store_mb_s.is_some() && !fleet.store, "fleet.store_mb_s", "it needs `fleet.store` to be true"),
             (
                 !fleet.store_mb_s.is_none_or(is_bandwidth),

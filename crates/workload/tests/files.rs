@@ -53,6 +53,7 @@ fn a_bad_file_names_its_key() {
         ("fleet.store_ms=[0,50]", "fleet.store_ms"),
         ("fleet.store_mb_s=[0,50]", "fleet.store_mb_s"),
         ("fleet.store_mb_s=[85,-1]", "fleet.store_mb_s"),
+        ("fleet.save_every_s=0", "fleet.save_every_s"),
         ("fleet.store_mb_s=85", "fleet.store_mb_s"),
         ("fleet.store_ms=50", "fleet.store_ms"),
         ("step.finish=flush", "step.finish"),
