@@ -87,7 +87,7 @@ fn steps_are_given_up_once_the_only_member_that_has_them_stays_silent() {
     while cx.restart.is_none() && cx.since(fell_silent) < ms(20_000) {
         cx.now += ms(100);
         cx.fleet.hear(cx.now, host(2).id);
-        durability.give_up_if_stranded(&mut cx);
+        durability.give_up_if_stranded(&mut cx, &Snapshots::default());
     }
     assert_eq!(cx.since(fell_silent), MEMBER_SILENT + STRANDED);
 }
@@ -100,7 +100,7 @@ fn no_step_is_given_up_within_the_operators_patience() {
     while cx.restart.is_none() && cx.since(fell_silent) < ms(20_000) {
         cx.now += ms(100);
         cx.fleet.hear(cx.now, host(2).id);
-        durability.give_up_if_stranded(&mut cx);
+        durability.give_up_if_stranded(&mut cx, &Snapshots::default());
     }
     assert_eq!(cx.since(fell_silent), ms(15_000) + STRANDED);
 }
