@@ -32,7 +32,7 @@ SWEEP_FINDINGS = [
     ),
     scripted(
         "hold-ends-with-its-description",
-        [Edit("protocol/src/held_log.rs", "!self.0.is_empty() || is_long()", "false && is_long()")],
+        [Edit("protocol/src/held_log.rs", "!self.segments.is_empty() || is_long()", "false && is_long()")],
         "a_download_is_finished_although_no_record_can_describe_the_steps_that_pass_meanwhile",
     ),
 ]
