@@ -360,6 +360,8 @@ impl Oracle {
                 || self.records.is_dropped(had.attempt, had.step)
                 || self.take_tie(worker, had.step)
                 || (took_part && self.is_unconfirmed(had))
+                // An unlogged step that only a replay could judge is given up, once every worker has dropped it.
+                || (self.unlogged.contains(had.attempt) && self.records.has_undecided_result(had.attempt))
                 || (self.is_disputed(had) && (took_part || self.take_disputed_result(now, worker, had.attempt)));
             demand!(
                 has_cause,
