@@ -66,6 +66,7 @@ impl Host {
             applied: self.newest_applied(),
             has_absent_worker: self.has_absent_worker_with_unlogged_steps(),
             has_state_in_doubt: self.workers.values().any(Worker::is_in_doubt),
+            has_unchecked_state: self.workers.values().any(|worker| worker.has_kept_unchecked_state(&self.cx)),
             has_workers: (self.starting > 0 && !self.is_attached_to)
                 || self.workers.values().any(|worker| !worker.is_given_up()),
             is_resuming: self.workers.values().any(Worker::is_resuming),
