@@ -148,6 +148,16 @@ impl<'a> Clock<'a> {
         outcome
     }
 
+    /// How much compute was done at its last reading.
+    pub fn done_s(&self) -> f64 {
+        self.done_s
+    }
+
+    /// The processes of a group wait for the slowest `apply`, so that one's time counts as compute for all.
+    pub fn catch_up(&mut self, done_s: f64) {
+        self.done_s = self.done_s.max(done_s);
+    }
+
     pub fn sleep_until(&mut self, due_s: f64) -> io::Result<()> {
         loop {
             let orders = self.control.read()?;
