@@ -283,19 +283,20 @@ def test_a_step_that_spoils_the_state_is_undone_in_every_process(cluster):
 
 
 def rest_in_one_process():
-    with instep.join({}, id, batch=1, timeout=3) as job:
+    _native.group()
+    with instep.join({}, id, batch=1, timeout=10) as job:
         for step in job.steps():
             if (step.number, job.process) == (1, 1):
                 job.excuse(60)
-                time.sleep(4)
+                time.sleep(11)
                 job.excuse(0)
             step.advance()
             if step.number == 2:
                 with job.aside():
-                    time.sleep(4 * (job.process == 0))
+                    time.sleep(11 * (job.process == 0))
             if step.number == 3:
                 break
-        time.sleep(4 * (job.process == 0))
+        time.sleep(11 * (job.process == 0))
         log("end")
 
 
