@@ -55,6 +55,18 @@ The kernel keeps the page tables of every address that was used, so a state goes
 - `group/model.rs` runs the real rulings in every interleaving of two and of three processes that make any calls and may die: 9,124 and 1,052,984 states. It moves the messages itself, so the sockets' code is covered only by real processes.
 - tests/test_groups.py and tests/test_group_faults.py compare groups with one plain process, and kill, pause and hang single processes in the loop, in `apply` and in `on_commit`.
 - The drill forms groups under `fleet.processes_per_worker`, and the check of the promises has the jobs `groups`, `groups_without_a_store` and `single_processes`.
+- Four mistakes were planted, and each failed its test: a worker that is awake if any process is, no comparison of the processes' hashes, no check that parts cover a tensor, and no padding.
+
+## Goodput
+The main job's goodput with groups of four should be within 0.02 of that without. **That has not been shown.** These are single runs of `lumenfold.toml`, cut down to eight shared cores of a machine whose load was 65 to 77. All passed the checker.
+
+| hosts, seconds | 4 plain workers a host | 1 group of 4 | 1 plain worker |
+| --- | --- | --- | --- |
+| 6, 45 | 0.916 | 0.827, and 0.848 once the stand-in counted its group's slowest `apply` as compute | |
+| 4, 20 | 0.915 | 0.886 | 0.932 |
+
+In the second row, the time from the verdict to the next step was 34 ms with groups and 13 ms without, of which the stand-in's clock gave 10 ms back. That stretch has about ten round trips, and each waits for the slowest of four processes to get a core.
+If a quiet machine shows a gap too, the next thing to try is one order for `apply`, the reading of the state and all of its hashes.
 
 ## Limits
 - A mean over processes is rounded before the mean over workers, also one of integers. `mean` counts a group as one worker.
