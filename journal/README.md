@@ -36,6 +36,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Workers that keep giving a step up, and what `timeout` counts](giving-a-step-up.md)
 - [A grid of stable slots](grid.md)
 - [Proving the token, and TLS without certificates](handshake.md)
+- [The loop of the hash](hash.md)
 - [Herds: many hosts that need the state at once](herds.md)
 - [Histories that no design can tell apart](indistinguishable-histories.md)
 - [Joiners from the members' memory](joiners-from-memory.md)

@@ -4,17 +4,16 @@
 //! first fills a part, and all would bring the same bytes.
 
 use std::collections::BTreeMap;
-use std::hash::Hasher;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use instep_hash::Xxh3;
 use instep_protocol::host::Keep;
 use instep_protocol::local::Span;
 use instep_protocol::piece::{Buffer, PieceKey, PieceKind};
 
 use instep_protocol::saved::{Extent, Manifest, part_hash};
 use instep_worker::heap::{Blank, Heap, Region};
-use twox_hash::XxHash3_64;
 
 use crate::kept_slices::KeptSlices;
 use crate::lock;
@@ -72,13 +71,13 @@ pub struct PartWriter {
     parts: Arc<Parts>,
     part: usize,
     index: u32,
-    hasher: XxHash3_64,
+    hasher: Xxh3,
 }
 
 impl PartWriter {
     /// The arguments are those of [`Parts::fill`]. A part may have only one writer, ever.
     pub fn new(parts: Arc<Parts>, part: usize, index: u32) -> Self {
-        Self { parts, part, index, hasher: XxHash3_64::with_seed(index.into()) }
+        Self { parts, part, index, hasher: Xxh3::new(index.into()) }
     }
 
     pub fn append(&mut self, bytes: &[u8]) {

@@ -37,8 +37,7 @@ const HAS_LEAD: u64 = 1 << 63;
 
 /// Hashes part `index` of something. The wrapping sum over all parts is the digest of the whole, in any order.
 pub fn part_hash(index: u64, bytes: &[u8]) -> u64 {
-    // This library finds out at run time whether there is AVX2.
-    twox_hash::XxHash3_64::oneshot_with_seed(index, bytes)
+    instep_hash::xxh3(index, bytes)
 }
 
 /// The size of one round's results, and how they are cut into shards. A round that was withdrawn has no shards.

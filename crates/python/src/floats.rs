@@ -1,8 +1,8 @@
 //! Passes over gradients. Each does all its work on a piece while that is in cache, and large ones use several threads.
 
+use instep_hash::xxh3;
 use instep_worker::DType;
 use instep_worker::parallel::combine;
-use twox_hash::XxHash3_64;
 
 const PIECE_BYTES: usize = 128 << 10;
 
@@ -21,14 +21,14 @@ impl Checksum {
             if let Some(room) = room {
                 room.copy_from_slice(piece);
             }
-            Self { hash: XxHash3_64::oneshot_with_seed(index, piece), squares: squares(dtype, piece) }
+            Self { hash: xxh3(index, piece), squares: squares(dtype, piece) }
         };
         let add = |a: Self, b: Self| Self { hash: a.hash.wrapping_add(b.hash), squares: a.squares + b.squares };
         combine(bytes.len(), bytes.chunks(PIECE_BYTES).zip(rooms).zip(0..), work, add)
     }
 
     pub fn hash_of(bytes: &[u8]) -> u64 {
-        let work = |(piece, index)| XxHash3_64::oneshot_with_seed(index, piece);
+        let work = |(piece, index)| xxh3(index, piece);
         combine(bytes.len(), bytes.chunks(PIECE_BYTES).zip(0..), work, u64::wrapping_add)
     }
 }

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 
+use instep_hash::xxh3;
 use numpy::{PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::intern;
 use pyo3::prelude::*;
-use twox_hash::XxHash3_64;
 
 use crate::sharing::Layout;
 
@@ -31,14 +31,14 @@ pub fn checksums(arrays: Vec<Bound<'_, PyAny>>, mut budget: usize) -> Vec<Option
         let bytes = unsafe { std::slice::from_raw_parts(range.start as *const u8, range.len()) };
         if bytes.len() <= budget.max(RUNS * RUN_BYTES) {
             budget = budget.saturating_sub(bytes.len());
-            return Some(XxHash3_64::oneshot(bytes));
+            return Some(xxh3(0, bytes));
         }
         let mut sample = [0; RUNS * RUN_BYTES];
         for (index, run) in sample.chunks_exact_mut(RUN_BYTES).enumerate() {
             let start = (bytes.len() - RUN_BYTES) * index / (RUNS - 1);
             run.copy_from_slice(&bytes[start..start + RUN_BYTES]);
         }
-        Some(XxHash3_64::oneshot_with_seed(bytes.len() as u64, &sample))
+        Some(xxh3(bytes.len() as u64, &sample))
     };
     arrays.iter().map(checksum).collect()
 }

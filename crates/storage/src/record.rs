@@ -1,9 +1,9 @@
 //! The header in front of every saved piece, on a disk or in a store: its key, its length and its checksum.
 
 use bytes::Bytes;
+use instep_hash::xxh3;
 use instep_protocol::Step;
 use instep_protocol::piece::{PIECE_HEADER_BYTES, PieceKey, PieceKind};
-use twox_hash::XxHash3_64;
 
 /// Seven little-endian words: magic, step, origin, kind and index, length, the body's checksum, the header's own.
 pub const HEADER: usize = PIECE_HEADER_BYTES as usize;
@@ -18,7 +18,7 @@ pub struct Header {
 
 impl Header {
     pub fn of(key: PieceKey, body: &[u8]) -> Self {
-        Self { key, len: body.len() as u64, checksum: XxHash3_64::oneshot(body) }
+        Self { key, len: body.len() as u64, checksum: xxh3(0, body) }
     }
 
     /// The header decodes only with the same `salt`, which ties it to the place that it was written for.
@@ -33,7 +33,7 @@ impl Header {
         let mut bytes = [0; HEADER];
         let (fields, check) = bytes.split_at_mut(HEADER - 8);
         fields.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
-        check.copy_from_slice(&XxHash3_64::oneshot_with_seed(salt, fields).to_le_bytes());
+        check.copy_from_slice(&xxh3(salt, fields).to_le_bytes());
         bytes
     }
 
@@ -41,7 +41,7 @@ impl Header {
     pub fn decode(bytes: &[u8], salt: u64) -> Option<Self> {
         let words: [[u8; 8]; 7] = bytes.get(..HEADER)?.as_chunks().0.try_into().ok()?;
         let [magic, step, origin, name, len, checksum, check] = words.map(u64::from_le_bytes);
-        if magic != MAGIC || check != XxHash3_64::oneshot_with_seed(salt, &bytes[..HEADER - 8]) {
+        if magic != MAGIC || check != xxh3(salt, &bytes[..HEADER - 8]) {
             return None;
         }
         let kind = match name >> 32 {

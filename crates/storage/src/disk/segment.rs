@@ -6,13 +6,12 @@
 //! name also says whose job the pieces are, so that can't be lost without them.
 
 use std::fs::File;
-use std::hash::Hasher;
 use std::io::{self, BufRead, Read};
 use std::os::unix::fs::FileExt;
 
+use instep_hash::Xxh3;
 use instep_protocol::JobId;
 use instep_protocol::piece::{PieceKey, PieceKind};
-use twox_hash::XxHash3_64;
 
 use crate::record::{HEADER, Header};
 
@@ -165,7 +164,7 @@ fn scan_into(salvage: &mut Salvage, input: &mut impl BufRead, segment: Name) -> 
         input.read_exact(&mut bytes)?;
         let mut len = 0;
         if let Some(header) = Header::decode(&bytes, segment.salt_at(offset)) {
-            let mut hasher = XxHash3_64::new();
+            let mut hasher = Xxh3::new(0);
             len = consume(input.take(header.len), |chunk| hasher.write(chunk))?;
             if (len, hasher.finish()) == (header.len, header.checksum) {
                 salvage.pieces.push((header.key, Place { segment, offset, len }));
