@@ -25,6 +25,12 @@ use crate::{AttemptId, HostId, Step, Time};
 const PART_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(64 << 20);
 /// One connection to a bucket carries about 85 MB/s, so a large segment needs many puts at a time.
 const LARGEST_PUT: u64 = 16 << 20;
+/// S3 takes 3,500 puts and deletions a second under a prefix that it has not split yet. Each part is one of each, and
+/// snapshots need their share. So a segment is spread no more widely than this allows, or than over [`FEW_PARTS`].
+const PUTS_PER_SECOND: u64 = 800;
+const FEW_PARTS: u64 = 16;
+/// With a store, the hosts' disks keep so many copies of a part, to repair the store from. See journal/passes.md.
+const CACHED_COPIES: u32 = 1;
 /// A write is late after this long, and a millisecond for every so many bytes.
 const LATE: (Duration, u64) = (ms(1_500), 20_000);
 /// Unless somebody waits, segments begin at least this far apart, so that quick steps share their requests.
@@ -354,7 +360,11 @@ impl SegmentWriter {
         let bytes = segment.bytes();
         let may_have_extra_parts = cx.sink() == Sink::Store && cx.job.format > Format::V4;
         let largest = if may_have_extra_parts { LARGEST_PUT } else { *PART_BYTES.end() };
-        let parts = (bytes / PART_BYTES.start()).min(holders.len() as u64).max(bytes.div_ceil(largest));
+        let writers = match cx.sink() {
+            Sink::Store => most_writers(cx.since(self.last_began)).min(holders.len() as u64),
+            Sink::Disk => holders.len() as u64,
+        };
+        let parts = (bytes / PART_BYTES.start()).min(writers).max(bytes.div_ceil(largest));
         if may_have_extra_parts {
             segment.extra_parts = parts.saturating_sub(MOST_PARTS.into()).try_into().unwrap_or(u16::MAX);
         }
@@ -427,7 +437,7 @@ impl Writing {
             let mut caches = self.ring(cx, |peer| !peer.beat.disk_failing);
             for &part in self.parts.keys() {
                 if let Some(replicas) = self.segment.replicas.get_mut(part as usize) {
-                    *replicas = caches.place(cx.config.copies);
+                    *replicas = caches.place(CACHED_COPIES);
                 }
                 let replicas = self.segment.replicas_of(part);
                 replicas.iter().for_each(|host| orders.entry(*host).or_default().push((part, Sink::Disk)));
@@ -497,8 +507,48 @@ impl Writing {
     }
 }
 
+/// How many hosts may share a segment that begins so long after the last, unless its size calls for more.
+fn most_writers(since_last: Duration) -> u64 {
+    ((since_last.as_secs_f64() * PUTS_PER_SECOND as f64) as u64).max(FEW_PARTS)
+}
+
 fn shun(cx: &mut Context, host: HostId) {
     if let Some(peer) = cx.fleet.get_mut(host) {
         peer.shun(cx.now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::coordinator::{Config, Coordinator};
+    use crate::membership::HostInfo;
+    use crate::saved::Extent;
+
+    /// The segment of one step on 512 hosts with a store, if the last began so long ago.
+    fn segment(step_bytes: u64, since_last: Duration) -> Segment {
+        let store = Some(String::from("s3://bucket"));
+        let mut cx = Coordinator::new(Config { store: store.clone(), ..Config::default() }).cx;
+        Arc::make_mut(&mut cx.job.commit).store = store;
+        (cx.now, cx.job.agreed, cx.job.format) = (since_last, Step(1), Format::V5);
+        let hosts = (0..512).map(|disk| HostId { disk, boot: 0 });
+        hosts.clone().for_each(|id| _ = cx.connect(HostInfo { id, ..HostInfo::default() }));
+        let mut writer = SegmentWriter::default();
+        let step = AgreedStep { step: Step(1), rounds: vec![Extent::new(step_bytes, 0)], ..AgreedStep::default() };
+        writer.push(&Arc::new(step), hosts);
+        writer.advance(&mut cx);
+        writer.writing.unwrap().segment
+    }
+
+    #[test]
+    fn a_wide_fleet_stays_within_the_rate_of_puts_unless_parts_would_be_too_large() {
+        assert_eq!(segment(600 << 20, ms(100)).part_count(), 80);
+        assert_eq!(segment(600 << 20, ms(1_000)).part_count(), 512);
+        assert_eq!(segment(5 << 30, ms(333)).part_count(), 320);
+    }
+
+    #[test]
+    fn beside_a_store_one_disk_keeps_each_part() {
+        assert!(segment(600 << 20, ms(100)).replicas.iter().all(|hosts| hosts.len() == 1));
     }
 }
