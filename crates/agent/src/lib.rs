@@ -121,7 +121,9 @@ pub fn run(options: Options) -> Result<Outcome, Error> {
     // rustls allocates for each record, so lanes that shared an arena would wait for its lock.
     malloc::limit_arenas(4 + cores.min(instep_reduce::MOST_LANES) as i32);
     let mut data = runtime::Builder::new_multi_thread();
-    let data = data.worker_threads(cores.div_ceil(4).min(2)).thread_name("instep-data").enable_all().build();
+    // These encrypt all that goes to a bucket or to a joiner.
+    let threads = cores.div_ceil(4).min(2).max(cores / 16);
+    let data = data.worker_threads(threads).thread_name("instep-data").enable_all().build();
     let data = data.map_err(failed_to("start threads"))?;
     data.spawn(malloc::manage_freed_memory());
     let listener = data.block_on(Listener::bind(&options.listen, &options.security))?;

@@ -15,8 +15,8 @@ use instep_protocol::tensor::ALIGN;
 pub use self::reports::LaneReports;
 use crate::{Layout, Tuning};
 
-/// One core carries 0.5 to 1 GB/s of results, and up to twice that on the wire. More lanes would only wait for memory.
-pub const MOST_LANES: usize = 32;
+/// A connection names its lane in one byte. A core carries 0.5 to 1 GB/s of results, so these fill any network card.
+pub const MOST_LANES: usize = 256;
 /// The first so many lanes each need this many times fewer bytes. One lane takes 20 ms for 4 MiB that come at once.
 const FIRST_LANES: u64 = 4;
 /// Moving a byte between hosts costs about as much as summing it from so many workers.
@@ -129,6 +129,8 @@ impl LanePlan {
 
 #[cfg(test)]
 mod tests {
+    use instep_protocol::HostId;
+    use instep_protocol::membership::{HostInfo, HostMembers, Member};
     use instep_protocol::tensor::{DType, Op, Signature};
 
     use super::*;
@@ -148,6 +150,17 @@ mod tests {
             let plan = plan(hosts, workers, 12);
             assert_eq!([1 << 20, 4 << 20, 5 << 30].map(|bytes| plan.lanes_for(bytes)), [1, lanes, 12]);
         }
+    }
+
+    #[test]
+    fn the_real_step_keeps_every_core_of_a_large_host_busy() {
+        let host = |disk| HostMembers {
+            host: HostInfo { id: HostId { disk, boot: 0 }, cores: 192, ..HostInfo::default() },
+            members: vec![Member { serial: 0, pid: 0, batch: 1 }],
+        };
+        let membership = Membership { hosts: (0..64).map(host).collect(), ..Membership::default() };
+        let lanes = LanePlan::new(&membership, Striping::default()).add_round(&layout(5 << 30));
+        assert_eq!(lanes.iter().filter(|stripes| !stripes.is_empty()).count(), 192);
     }
 
     #[test]
