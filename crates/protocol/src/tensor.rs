@@ -61,13 +61,39 @@ pub enum Op {
     Broadcast(Rank),
     /// The bitwise or of all. Members that each fill their own part of zeros gather with it.
     Gather,
+    /// A [`Self::Mean`] of bfloat16 whose partial sums are rounded to that type, and so take half the bytes.
+    RoundedMean,
+    /// The same for a [`Self::SampleMean`].
+    RoundedSampleMean,
 }
 
 impl Op {
+    /// This operation, with its partial sums rounded if it has that choice. Only bfloat16 has the range for them.
+    pub fn rounded(self, dtype: DType) -> Self {
+        match (self, dtype) {
+            (Self::Mean, DType::Bf16) => Self::RoundedMean,
+            (Self::SampleMean, DType::Bf16) => Self::RoundedSampleMean,
+            _ => self,
+        }
+    }
+
+    /// The operation that the program has asked for.
+    pub fn unrounded(self) -> Self {
+        match self {
+            Self::RoundedMean => Self::Mean,
+            Self::RoundedSampleMean => Self::SampleMean,
+            other => other,
+        }
+    }
+
+    pub fn is_rounded(self) -> bool {
+        self != self.unrounded()
+    }
+
     /// Whether a member may no longer set its weight once it has submitted such a tensor. An adapter may gather
     /// something before the loop has the step, so the other operations leave the weight open.
     pub fn fixes_weight(self) -> bool {
-        matches!(self, Self::Mean | Self::SampleMean)
+        matches!(self.unrounded(), Self::Mean | Self::SampleMean)
     }
 }
 
@@ -81,6 +107,7 @@ impl fmt::Display for Op {
             Self::Max => f.write_str("max"),
             Self::Broadcast(root) => write!(f, "broadcast from rank {root}"),
             Self::Gather => f.write_str("all_gather"),
+            Self::RoundedMean | Self::RoundedSampleMean => write!(f, "{} with round_partial_sums", self.unrounded()),
         }
     }
 }
@@ -127,7 +154,7 @@ pub enum GradientSign {
 
 impl<Name: AsRef<str>> Signature<Name> {
     pub fn gradient_sign(&self) -> Option<GradientSign> {
-        if self.dtype.is_integer() || !matches!(self.op, Op::Mean | Op::SampleMean | Op::Sum) {
+        if self.dtype.is_integer() || !matches!(self.op.unrounded(), Op::Mean | Op::SampleMean | Op::Sum) {
             None
         } else if self.name.as_ref().starts_with("grad/") || self.name.as_ref().contains("/grad/") {
             Some(GradientSign::Name)

@@ -1,5 +1,6 @@
 //! Runs the kernels over a range of a round: first over a host's workers, then over hosts' partials.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,14 +13,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::Layout;
 use crate::kernel::rescaled::{self, Partial, SCALE};
-use crate::kernel::{self, Block, Factor, OverflowAt, Source, non_finite};
+use crate::kernel::{self, Block, Factor, Form, OverflowAt, Source, non_finite};
 
 /// An f32 holds every count up to this.
 const EXACT_WEIGHTS: u64 = 1 << 24;
 
 /// How many times a member's tensor counts under `op`. At 0 the tensor is not read, so even a NaN in it does no harm.
 fn weight_in(contributor: &Contributor, op: Op) -> Weight {
-    match op {
+    match op.unrounded() {
         Op::SampleMean => contributor.weight,
         Op::Broadcast(root) if contributor.rank != root => Weight::ZERO,
         _ => Weight::ONE,
@@ -40,6 +41,11 @@ impl Totals {
     ///
     /// Unless members set their weights, no partial outweighs the step's samples, so all have the same scale.
     fn divisor(self, op: Op, weight: Weight) -> Factor {
+        if op.is_rounded() {
+            // Partials may be rounded up, so they get twice the room.
+            let unrounded = self.divisor(op.unrounded(), weight);
+            return Factor { scale: unrounded.scale / 2.0, ..unrounded };
+        }
         let (weight, bound) = match op {
             Op::Mean => (self.members.into(), self.members),
             // Scaled for the step's samples, small terms with small weights would underflow.
@@ -96,6 +102,11 @@ pub struct Summary {
 }
 
 impl Summary {
+    /// Of a narrow partial, which doesn't say whose it is.
+    fn lone_member(self) -> Contributor {
+        Contributor { rank: Rank::default(), weight: self.weight }
+    }
+
     /// The size of `range` in such a partial, without a rescaled copy.
     pub(crate) fn partial_bytes(self, layout: &Layout, range: Range<u64>) -> usize {
         if self.is_narrow { (range.end - range.start) as usize } else { layout.partial_bytes(&range) }
@@ -129,7 +140,7 @@ pub fn sum_local<'a>(
     // A narrow partial doesn't say whose it is.
     let needs_rank = |(tensor, _): (usize, _)| matches!(layout.signatures()[tensor].op, Op::Broadcast(_));
     if let [only] = contributors
-        && layout.partial_bytes(&range) > len + len / 4
+        && (layout.partial_bytes(&range) > len + len / 4 || widens_while_merging(layout, range.clone()))
         && !layout.spans(range.clone()).any(needs_rank)
     {
         let mut out = Vec::with_capacity(len);
@@ -144,6 +155,12 @@ pub fn sum_local<'a>(
     sum_widened(layout, range, contributors, totals, |who, tensor, part| &source(who, tensor)[part])
 }
 
+/// Whether [`merge`] can take a narrow partial of `range` as it is. Otherwise it makes a wide copy first.
+fn widens_while_merging(layout: &Layout, range: Range<u64>) -> bool {
+    let mut tensors = layout.spans(range).map(|(tensor, _)| &layout.signatures()[tensor]);
+    tensors.all(|tensor| rescaled::of(tensor).is_none() && !tensor.op.is_rounded())
+}
+
 fn unpadded(tensor: &Signature, span: Range<usize>) -> Range<usize> {
     span.start..span.end.min(tensor.bytes() as usize)
 }
@@ -153,8 +170,7 @@ fn widened(layout: &Layout, range: Range<u64>, partial: &Chunk, totals: Totals) 
     if !partial.summary.is_narrow {
         return partial.clone();
     }
-    let member = Contributor { rank: Rank::default(), weight: partial.summary.weight };
-    sum_widened(layout, range.clone(), &[member], totals, |_, tensor, part| {
+    sum_widened(layout, range.clone(), &[partial.summary.lone_member()], totals, |_, tensor, part| {
         &partial.bytes[(layout.offset(tensor) + part.start as u64 - range.start) as usize..][..part.len()]
     })
 }
@@ -222,10 +238,12 @@ fn widen<'a>(
         sources.clear();
         let scale = scale(signature.op);
         for (who, weight) in counted {
-            sources.push(Source { bytes: source(who, tensor, data.clone()), factor: Factor { weight, scale } });
+            let (bytes, factor) = (source(who, tensor, data.clone()), Factor { weight, scale });
+            sources.push(Source { bytes, form: Form::Tensor, factor });
         }
         let start = out.len();
-        kernel.widen(&sources, data.len(), &mut block, out);
+        let overflow = kernel.fold(&sources, data.len(), None, &mut block, out);
+        debug_assert!(overflow.is_ok(), "a partial holds any sum");
         is_finite &= rescaled::of(signature).is_none_or(|rescaling| rescaling.is_finite(&out[start..]));
         out.resize(start + span.len() * kernel.widening(), 0);
     }
@@ -246,7 +264,11 @@ pub(crate) fn merge(
     totals: Totals,
     is_last: bool,
 ) -> Result<Chunk, Overflow> {
-    let partials = Vec::from_iter(partials.iter().map(|partial| widened(layout, range.clone(), partial, totals)));
+    let partials = if widens_while_merging(layout, range.clone()) {
+        Cow::Borrowed(partials)
+    } else {
+        partials.iter().map(|partial| widened(layout, range.clone(), partial, totals)).collect()
+    };
     let weight = partials.iter().map(|partial| partial.summary.weight).sum();
     let mut summary = Summary { weight: if is_last { Weight::ZERO } else { weight }, ..Summary::default() };
     let partial_bytes = layout.partial_bytes(&range);
@@ -254,18 +276,25 @@ pub(crate) fn merge(
     let mut rescaled_copy = Vec::new();
     let mut block = Block::new();
     let mut sources = Vec::with_capacity(partials.len());
-    let mut at = 0;
+    let (mut at, mut narrow_at) = (0, 0);
     for (signature, bytes) in runs(layout, range.clone()) {
         let kernel = kernel::of(signature);
         let len = bytes * kernel.widening();
         sources.clear();
         let divisor = totals.divisor(signature.op, weight);
-        sources.extend(partials.iter().map(|partial| {
-            let scale = divisor.scale / totals.divisor(signature.op, partial.summary.weight).scale;
-            Source { bytes: &partial.bytes[at..at + len], factor: Factor { weight: Weight::ONE, scale } }
-        }));
+        for Chunk { bytes: partial, summary } in partials.iter() {
+            let scale = totals.divisor(signature.op, summary.weight).scale;
+            let factor = Factor { weight: Weight::ONE, scale: divisor.scale / scale };
+            let weight = weight_in(&summary.lone_member(), signature.op);
+            if !summary.is_narrow {
+                sources.push(Source { bytes: &partial[at..at + len], form: Form::Partial, factor });
+            } else if weight > Weight::ZERO {
+                let form = Form::Lone(Factor { weight, scale });
+                sources.push(Source { bytes: &partial[narrow_at..narrow_at + bytes], form, factor });
+            }
+        }
         let start = out.len();
-        match kernel.merge(&sources, len, is_last.then_some(divisor), &mut block, &mut out) {
+        match kernel.fold(&sources, bytes, is_last.then_some(divisor), &mut block, &mut out) {
             Ok(has_non_finite) => summary.has_non_finite |= has_non_finite,
             Err(OverflowAt(offset)) => return Err(Overflow { tensor: layout.tensor_at(range.start + offset as u64) }),
         }
@@ -283,6 +312,7 @@ pub(crate) fn merge(
             }
         }
         at += len;
+        narrow_at += bytes;
     }
     out.append(&mut rescaled_copy);
     Ok(Chunk { bytes: out.into(), summary })

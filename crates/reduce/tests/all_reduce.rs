@@ -17,6 +17,7 @@ fn every_kind(members: usize, longest: u64, rng: &mut Rng) -> Vec<Arc<Signature>
     let root = Rank(rng.u32(..members as u32));
     let ops = [Op::Mean, Op::SampleMean, Op::Sum, Op::Min, Op::Max, Op::Broadcast(root), Op::Gather];
     let mut kinds: Vec<_> = DType::ALL.iter().flat_map(|&dtype| ops.map(|op| (dtype, op))).collect();
+    kinds.extend([(DType::Bf16, Op::RoundedMean), (DType::Bf16, Op::RoundedSampleMean)]);
     rng.shuffle(&mut kinds);
     // Some come twice running, which is summed as one run with padding inside it.
     let repeated = kinds.into_iter().flat_map(|kind| vec![kind; rng.usize(1..=2)]).collect::<Vec<_>>();
@@ -200,6 +201,45 @@ fn a_mean_of_the_most_extreme_floats_is_finite_and_close() {
             let least = half::bf16::MIN.to_le_bytes();
             assert_eq!(mean(DType::Bf16, &least)[..2], least, "{op}, {weight}, {hosts:?}");
         }
+    }
+}
+
+#[test]
+fn a_rounded_mean_of_the_most_extreme_floats_is_finite_and_close() {
+    let rng = &mut Rng::with_seed(1);
+    for hosts in [&[1][..], &[2], &[1, 1, 1], &[5, 3], &[3; 5], &[8; 64], &[7; 73]] {
+        for weight in (1..40).chain([1000, (1 << 25) - 1]) {
+            for value in [half::bf16::MIN, half::bf16::MAX] {
+                let job = job_of(hosts, DType::Bf16, Op::RoundedSampleMean, weight, |_| value.to_le_bytes().into());
+                let found = half::bf16::from_le_bytes(*whole(&job).run(rng).first_chunk().unwrap());
+                assert!((found.to_f64() / value.to_f64() - 1.0).abs() < 0.01, "{found}: {weight}, {hosts:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn rounded_partials_take_half_the_bytes() {
+    let [wide, rounded] = [Op::Mean, Op::RoundedMean].map(|op| {
+        let rng = &mut Rng::with_seed(1);
+        let job = Job::new(&[2; 4], vec![signature(DType::Bf16, op, 1 << 15)], rng);
+        let mut fleet = Fleet::new(&job, small_chunks(), 1, SHARD_BYTES);
+        fleet.run(rng);
+        fleet.hosts[0].sent_bytes
+    });
+    // Three quarters of the partial and of the result go out.
+    assert_eq!([wide, rounded], [3 * (48 << 10), 2 * (48 << 10)]);
+}
+
+/// Ranges in which every tensor is a mean are merged in one pass, whichever of the hosts have one worker.
+#[test]
+fn lone_members_among_others_give_the_bits_of_the_reference() {
+    for seed in 0..100 {
+        let rng = &mut Rng::with_seed(seed);
+        let workers = Vec::from_iter((0..rng.usize(1..14)).map(|_| [1, 1, 1, 2][rng.usize(..4)]));
+        let means = DType::ALL.iter().flat_map(|&dtype| [Op::Mean, Op::SampleMean].map(|op| signature(dtype, op, 37)));
+        let (job, direct_up_to) = (Job::new(&workers, means.collect(), rng), rng.usize(..14));
+        assert!(randomly_cut(&job, direct_up_to, rng).run(rng) == expected(&job, direct_up_to), "seed {seed}");
     }
 }
 

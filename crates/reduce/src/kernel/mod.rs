@@ -7,13 +7,15 @@ pub(crate) mod non_finite;
 pub(crate) mod rescaled;
 mod rules;
 
+use std::mem::discriminant;
+
 use bytemuck::{Pod, Zeroable, cast_slice, cast_slice_mut};
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::weight::Weight;
 use multiversion::multiversion;
 
 use self::float::{Bf16, F16};
-use self::rules::{BitOr, FloatExtreme, FloatSum, IntExtreme, IntMean, IntSum, Rule};
+use self::rules::{BitOr, FloatExtreme, FloatSum, IntExtreme, IntMean, IntSum, RoundedMean, Rule};
 
 /// The running sums stay in the first-level cache while every source streams past them.
 const BLOCK_BYTES: usize = 16 << 10;
@@ -33,7 +35,17 @@ impl Block {
 /// One term of a sum.
 pub(crate) struct Source<'a> {
     pub bytes: &'a [u8],
+    pub form: Form,
     pub factor: Factor,
+}
+
+/// What a source's bytes are.
+#[derive(Clone, Copy)]
+pub(crate) enum Form {
+    Tensor,
+    Partial,
+    /// A lone member's tensor in place of its host's partial, which this factor would have made of it.
+    Lone(Factor),
 }
 
 /// What a term is multiplied by, or a sum divided by.
@@ -44,18 +56,20 @@ pub(crate) struct Factor {
     pub scale: f64,
 }
 
+impl Factor {
+    const ONE: Self = Self { weight: Weight::ONE, scale: 1.0 };
+}
+
 /// A result that its type can't hold, which would have been at this offset of `out`.
 pub(crate) struct OverflowAt(pub usize);
 
-/// A [`Rule`] applied to runs of bytes. Each method folds `sources` of `len` bytes each, and appends to `out`.
+/// A [`Rule`] applied to runs of bytes.
 pub(crate) trait Kernel {
     /// Bytes of a partial for each byte of a tensor.
     fn widening(&self) -> usize;
-    /// From tensors to a partial.
-    fn widen(&self, sources: &[Source], len: usize, block: &mut Block, out: &mut Vec<u8>);
-    /// From partials to a partial, or to the result if there is a `divisor`. Returns whether it has finished a
-    /// floating-point sum that is not finite.
-    fn merge(
+    /// Sums `sources` that each cover `len` bytes of tensors, and appends a partial to `out`, or the result if there is a
+    /// `divisor`. Returns whether it has finished a floating-point sum that is not finite.
+    fn fold(
         &self,
         sources: &[Source],
         len: usize,
@@ -70,7 +84,9 @@ pub(crate) fn of(signature: &Signature) -> &'static dyn Kernel {
     macro_rules! float {
         ($float:ty) => {
             match signature.op {
-                Op::Sum | Op::Mean | Op::SampleMean => &FloatSum::<$float>::RULE,
+                Op::Sum | Op::Mean | Op::SampleMean | Op::RoundedMean | Op::RoundedSampleMean => {
+                    &FloatSum::<$float>::RULE
+                }
                 Op::Min => &FloatExtreme::<$float, false>::RULE,
                 Op::Max => &FloatExtreme::<$float, true>::RULE,
                 Op::Broadcast(_) | Op::Gather => &BitOr,
@@ -81,8 +97,8 @@ pub(crate) fn of(signature: &Signature) -> &'static dyn Kernel {
         ($int:ty, $sum:ty) => {
             match signature.op {
                 Op::Sum => &IntSum::<$int, $sum>::RULE,
-                Op::Mean => &IntMean::<$int, $sum>::RULE,
-                Op::SampleMean => &IntMean::<$int, i128>::RULE,
+                Op::Mean | Op::RoundedMean => &IntMean::<$int, $sum>::RULE,
+                Op::SampleMean | Op::RoundedSampleMean => &IntMean::<$int, i128>::RULE,
                 Op::Min => &IntExtreme::<$int, false>::RULE,
                 Op::Max => &IntExtreme::<$int, true>::RULE,
                 Op::Broadcast(_) | Op::Gather => &BitOr,
@@ -91,6 +107,7 @@ pub(crate) fn of(signature: &Signature) -> &'static dyn Kernel {
     }
     match signature.dtype {
         DType::F16 => float!(F16),
+        DType::Bf16 if signature.op.is_rounded() => &RoundedMean,
         DType::Bf16 => float!(Bf16),
         DType::F32 => float!(f32),
         DType::F64 => float!(f64),
@@ -101,15 +118,10 @@ pub(crate) fn of(signature: &Signature) -> &'static dyn Kernel {
 
 impl<R: Rule> Kernel for R {
     fn widening(&self) -> usize {
-        size_of::<R::Wide>() / size_of::<R::Narrow>()
+        if R::ROUNDS_PARTIALS { 1 } else { size_of::<R::Wide>() / size_of::<R::Narrow>() }
     }
 
-    fn widen(&self, sources: &[Source], len: usize, block: &mut Block, out: &mut Vec<u8>) {
-        let overflow = fold::<R, Tensors>(sources, len, None, block, out);
-        debug_assert!(overflow.is_ok(), "a partial holds any sum");
-    }
-
-    fn merge(
+    fn fold(
         &self,
         sources: &[Source],
         len: usize,
@@ -117,14 +129,16 @@ impl<R: Rule> Kernel for R {
         block: &mut Block,
         out: &mut Vec<u8>,
     ) -> Result<bool, OverflowAt> {
-        fold::<R, Partials>(sources, len, divisor, block, out)
+        // A rounded partial is the result of a division by 1.
+        fold::<R>(sources, len, divisor.or(R::ROUNDS_PARTIALS.then_some(Factor::ONE)), block, out)
     }
 }
 
-/// What the sources of a fold hold.
+/// A [`Form`], known when the loop is compiled.
 trait Input<R: Rule> {
     type Element: Pod;
-    fn term(element: Self::Element, factor: R::Wide) -> R::Wide;
+    /// The factors are that of [`Form::Lone`], and the source's own.
+    fn term(element: Self::Element, factors: [R::Wide; 2]) -> R::Wide;
 }
 
 struct Tensors;
@@ -133,7 +147,7 @@ impl<R: Rule> Input<R> for Tensors {
     type Element = R::Narrow;
 
     #[inline(always)]
-    fn term(element: R::Narrow, factor: R::Wide) -> R::Wide {
+    fn term(element: R::Narrow, [_, factor]: [R::Wide; 2]) -> R::Wide {
         R::widen(element, factor)
     }
 }
@@ -144,8 +158,20 @@ impl<R: Rule> Input<R> for Partials {
     type Element = R::Wide;
 
     #[inline(always)]
-    fn term(element: R::Wide, factor: R::Wide) -> R::Wide {
+    fn term(element: R::Wide, [_, factor]: [R::Wide; 2]) -> R::Wide {
         R::rescale(element, factor)
+    }
+}
+
+struct LoneTensors;
+
+impl<R: Rule> Input<R> for LoneTensors {
+    type Element = R::Narrow;
+
+    /// One product of both factors could round differently.
+    #[inline(always)]
+    fn term(element: R::Narrow, [first, second]: [R::Wide; 2]) -> R::Wide {
+        R::rescale(R::widen(element, first), second)
     }
 }
 
@@ -156,7 +182,7 @@ struct Unaligned<T>(T);
 
 /// Everything that this calls is inlined, so that it is all compiled anew for each target.
 #[multiversion(targets("x86_64+avx512f+avx512bw+avx512dq+avx512vl", "x86_64+avx2"))]
-fn fold<R: Rule, I: Input<R>>(
+fn fold<R: Rule>(
     sources: &[Source],
     len: usize,
     divisor: Option<Factor>,
@@ -165,23 +191,19 @@ fn fold<R: Rule, I: Input<R>>(
 ) -> Result<bool, OverflowAt> {
     let mut has_non_finite = false;
     let block: &mut [R::Wide] = cast_slice_mut(&mut block.0);
-    let (elements, step) = (len / size_of::<I::Element>(), block.len());
+    let (elements, step) = (len / size_of::<R::Narrow>(), block.len());
     for at in (0..elements).step_by(step) {
         let sums = &mut block[..step.min(elements - at)];
-        let (first, later) = sources.split_at(sources.len().min(SOURCES_A_PASS));
-        match first.len() {
-            0 => sums.fill(R::identity()),
-            1 => pass::<R, I, 1, true>(sums, first, at),
-            2 => pass::<R, I, 2, true>(sums, first, at),
-            3 => pass::<R, I, 3, true>(sums, first, at),
-            _ => pass::<R, I, SOURCES_A_PASS, true>(sums, first, at),
+        if sources.is_empty() {
+            sums.fill(R::identity());
         }
-        let (passes, rest) = later.as_chunks::<SOURCES_A_PASS>();
-        for sources in passes {
-            pass::<R, I, SOURCES_A_PASS, false>(sums, sources, at);
-        }
-        for source in rest {
-            pass::<R, I, 1, false>(sums, std::slice::from_ref(source), at);
+        let runs = sources.chunk_by(|one, next| discriminant(&one.form) == discriminant(&next.form));
+        for (nth, run) in runs.enumerate() {
+            match run[0].form {
+                Form::Partial if !R::ROUNDS_PARTIALS => add::<R, Partials>(sums, run, at, nth == 0),
+                Form::Tensor | Form::Partial => add::<R, Tensors>(sums, run, at, nth == 0),
+                Form::Lone(_) => add::<R, LoneTensors>(sums, run, at, nth == 0),
+            }
         }
         match divisor {
             None => out.extend_from_slice(cast_slice(sums)),
@@ -191,6 +213,26 @@ fn fold<R: Rule, I: Input<R>>(
     Ok(has_non_finite)
 }
 
+/// Adds sources of one form to `sums`, or begins those with them.
+#[inline(always)]
+fn add<R: Rule, I: Input<R>>(sums: &mut [R::Wide], sources: &[Source], at: usize, is_first: bool) {
+    let (first, later) = sources.split_at(if is_first { sources.len().min(SOURCES_A_PASS) } else { 0 });
+    match first.len() {
+        0 => {}
+        1 => pass::<R, I, 1, true>(sums, first, at),
+        2 => pass::<R, I, 2, true>(sums, first, at),
+        3 => pass::<R, I, 3, true>(sums, first, at),
+        _ => pass::<R, I, SOURCES_A_PASS, true>(sums, first, at),
+    }
+    let (passes, rest) = later.as_chunks::<SOURCES_A_PASS>();
+    for sources in passes {
+        pass::<R, I, SOURCES_A_PASS, false>(sums, sources, at);
+    }
+    for source in rest {
+        pass::<R, I, 1, false>(sums, std::slice::from_ref(source), at);
+    }
+}
+
 #[inline(always)]
 fn pass<R: Rule, I: Input<R>, const N: usize, const IS_FIRST: bool>(
     sums: &mut [R::Wide],
@@ -198,15 +240,16 @@ fn pass<R: Rule, I: Input<R>, const N: usize, const IS_FIRST: bool>(
     at: usize,
 ) {
     let none: &[Unaligned<I::Element>] = &[];
-    let mut columns = [(none, R::identity()); N];
+    let mut columns = [(none, [R::identity(); 2]); N];
     for (column, source) in columns.iter_mut().zip(&sources[..N]) {
-        *column = (&cast_slice(source.bytes)[at..][..sums.len()], R::factor(source.factor));
+        let lone = if let Form::Lone(factor) = source.form { factor } else { Factor::ONE };
+        *column = (&cast_slice(source.bytes)[at..][..sums.len()], [R::factor(lone), R::factor(source.factor)]);
     }
     // With one index for all, the bounds checks go and the loop vectorises.
     for i in 0..sums.len() {
         let mut sum = if IS_FIRST { R::identity() } else { sums[i] };
-        for &(elements, factor) in &columns {
-            sum = R::combine(sum, I::term(elements[i].0, factor));
+        for &(elements, factors) in &columns {
+            sum = R::combine(sum, I::term(elements[i].0, factors));
         }
         sums[i] = sum;
     }

@@ -6,7 +6,7 @@ use bytemuck::Pod;
 use num_traits::{AsPrimitive, Bounded, Euclid, Float as _, PrimInt, WrappingAdd, WrappingMul, Zero};
 
 use super::Factor;
-use super::float::Float;
+use super::float::{Bf16, Float};
 
 /// One operation on one type. Partials of all-zero bits must combine and finish to all-zero bits: they are the padding.
 pub(super) trait Rule {
@@ -14,6 +14,8 @@ pub(super) trait Rule {
     type Narrow: Pod;
     /// An element of a partial.
     type Wide: Pod;
+    /// A partial is kept and sent as a tensor is, and is wide only while it is summed.
+    const ROUNDS_PARTIALS: bool = false;
 
     /// Combined with anything, it gives that thing exactly. It is the partial of a host with nothing to add.
     fn identity() -> Self::Wide;
@@ -101,6 +103,48 @@ where
         // A finite sum may be too great for a narrower type.
         let rounded = F::round(result);
         (rounded, result.is_finite() & (rounded & F::Bits::max_value() != F::INFINITY))
+    }
+}
+
+/// Both means of bfloat16, with each partial rounded to that type.
+pub(super) struct RoundedMean;
+
+type UnroundedMean = FloatSum<Bf16>;
+
+impl Rule for RoundedMean {
+    type Narrow = i16;
+    type Wide = f32;
+    const ROUNDS_PARTIALS: bool = true;
+
+    #[inline(always)]
+    fn identity() -> f32 {
+        UnroundedMean::identity()
+    }
+
+    fn factor(factor: Factor) -> f32 {
+        UnroundedMean::factor(factor)
+    }
+
+    #[inline(always)]
+    fn widen(element: i16, factor: f32) -> f32 {
+        UnroundedMean::widen(element, factor)
+    }
+
+    #[inline(always)]
+    fn combine(left: f32, right: f32) -> f32 {
+        UnroundedMean::combine(left, right)
+    }
+
+    /// Partials that were rounded up can take a mean of finite numbers past the greatest bfloat16.
+    #[inline(always)]
+    fn finish(sum: f32, divisor: f32) -> i16 {
+        let result = UnroundedMean::finish(sum, divisor);
+        if sum.is_finite() && result & i16::MAX == Bf16::INFINITY { result - 1 } else { result }
+    }
+
+    #[inline(always)]
+    fn finish_if_finite(sum: f32, divisor: f32) -> (i16, bool) {
+        UnroundedMean::finish_if_finite(sum, divisor)
     }
 }
 

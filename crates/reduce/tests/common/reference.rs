@@ -42,6 +42,14 @@ impl Order {
         sums.remove(0)
     }
 
+    /// A single zone's last circle finishes the sum itself.
+    fn without_circles_of_one(&self) -> &Self {
+        match self {
+            Self::Circle(sums) if matches!(sums[..], [Self::Circle(_)]) => sums[0].without_circles_of_one(),
+            other => other,
+        }
+    }
+
     fn fold<T>(&self, host: &impl Fn(usize) -> T, circle: &impl Fn(Vec<T>) -> T) -> T {
         match self {
             Self::Host(index) => host(*index),
@@ -66,7 +74,8 @@ pub fn expected(job: &Job, direct_up_to: usize) -> Vec<u8> {
             let term = |member: &instep_reduce::Contributor| {
                 let bytes = &job.inputs[member.rank.0 as usize][index][at..at + size];
                 let bits = bytes.iter().rev().fold(0, |bits, &byte| bits << 8 | u64::from(byte));
-                Term { bits, weight: if tensor.op == Op::SampleMean { member.weight.whole_part() } else { 1 } }
+                let is_weighted = matches!(tensor.op, Op::SampleMean | Op::RoundedSampleMean);
+                Term { bits, weight: if is_weighted { member.weight.whole_part() } else { 1 } }
             };
             let tree =
                 Tree { order, terms: job.hosts.iter().map(|members| members.iter().map(term).collect()).collect() };
@@ -101,6 +110,9 @@ fn element(&Signature { dtype, op, .. }: &Signature, tree: &Tree) -> u64 {
         (Op::Sum, DType::F64) => from_float(dtype, sum(tree, f64::from_bits)),
         (Op::Sum, _) => from_float(dtype, sum(tree, |bits| to_float(dtype, bits) as f32).into()),
         (_, DType::F64) => from_float(dtype, mean(tree, f64::from_bits, |count| count as f64 * scale, divisor)),
+        (Op::RoundedMean | Op::RoundedSampleMean, DType::Bf16) => {
+            from_float(dtype, rounded_mean(tree, scale as f32 / 2.0, divisor).into())
+        }
         _ => {
             let count = |count| count as f32 * scale as f32;
             from_float(dtype, mean(tree, |bits| to_float(dtype, bits) as f32, count, divisor).into())
@@ -131,6 +143,17 @@ where
             .reduce(F::add)
     };
     tree.order.fold(&host, &|sums| sums.into_iter().flatten().reduce(F::add)).unwrap() / count(divisor)
+}
+
+/// Every sum that a host passes on is rounded to bfloat16, and so is not the last.
+fn rounded_mean(tree: &Tree, scale: f32, divisor: u64) -> f32 {
+    let term = |term: &Term| bf16::from_bits(term.bits as u16).to_f32() * (term.weight as f32 * scale);
+    let host = |index: usize| tree.terms[index].iter().filter(|term| term.weight > 0).map(term).reduce(f32::add);
+    let round = |sum: f32| bf16::from_f32(sum).to_f32();
+    let circle = |sums: Vec<Option<f32>>| sums.into_iter().flatten().map(round).reduce(f32::add);
+    let sum = tree.order.without_circles_of_one().fold(&host, &circle).unwrap();
+    let (mean, most) = (sum / (divisor as f32 * scale), bf16::MAX.to_f32());
+    if sum.is_finite() { mean.clamp(-most, most) } else { mean }
 }
 
 /// Each host, each circle and the whole job add their terms as they are. If that is not finite, a second sum stands in for
