@@ -27,6 +27,8 @@ pub enum ToPeer {
     Link(LinkMessage),
     /// A finished shard, for a host that follows the attempt.
     Shard(ShardHead),
+    /// As `Link`, with a payload that was read from an arena while it was sent. See [`instep_net::Frame::borrowing`].
+    Borrowed(LinkMessage),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

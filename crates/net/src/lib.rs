@@ -4,6 +4,7 @@
 mod connect;
 mod counters;
 mod error;
+mod frame;
 mod guessing;
 mod handshake;
 mod lookup;
@@ -19,6 +20,7 @@ mod writer;
 pub use connect::{Listener, dial, dial_within};
 pub use counters::network_counts;
 pub use error::Error;
+pub use frame::Frame;
 pub use handshake::VERSION;
 pub use lookup::{check_last_lookup, has_addresses, look_up};
 pub use outbox::{Outbox, Queue};
@@ -27,12 +29,12 @@ pub use reader::Reader;
 pub use same_user::check as check_same_user;
 pub use security::{Security, SecurityArgs, TOKEN_ENV};
 use tokio::io::{AsyncRead, AsyncWrite};
-pub use writer::{Frame, Writer};
+pub use writer::Writer;
 
 /// Frames a stream with no handshake. It is for sockets that only the job's user can open.
 pub fn framed(
     read: impl AsyncRead + Send + Unpin + 'static,
     write: impl AsyncWrite + Send + Unpin + 'static,
 ) -> (Reader, Writer) {
-    (Reader::new(read, ([0, 0, 0, 0], 0).into(), None, None, false), Writer::new(write, false))
+    (Reader::new(read, ([0, 0, 0, 0], 0).into(), None, None, false), Writer::new(write, false, None))
 }

@@ -23,11 +23,19 @@ struct Inner {
     unread: std::ops::Range<usize>,
     /// The bytes that have been handed to readers.
     read: u64,
+    /// See [`Socket::corked`].
+    is_corked: bool,
 }
 
 impl Socket {
     pub fn new(tcp: TcpStream) -> Self {
-        Self(Arc::new(Mutex::new(Inner { tcp: Some(tcp), buffer: Vec::new(), unread: 0..0, read: 0 })))
+        Self(Arc::new(Mutex::new(Inner {
+            tcp: Some(tcp),
+            buffer: Vec::new(),
+            unread: 0..0,
+            read: 0,
+            is_corked: false,
+        })))
     }
 
     pub fn move_to_this_runtime(&self) -> io::Result<()> {
@@ -38,6 +46,15 @@ impl Socket {
 
     pub fn bytes_read(&self) -> u64 {
         self.lock().read
+    }
+
+    /// Calls `write` while the socket takes no bytes, so that TLS keeps its records for one later system call.
+    /// A write that is pending for that reason wakes nobody.
+    pub fn corked<T>(&self, write: impl FnOnce() -> T) -> T {
+        self.lock().is_corked = true;
+        let outcome = write();
+        self.lock().is_corked = false;
+        outcome
     }
 
     fn lock(&self) -> MutexGuard<'_, Inner> {
@@ -81,11 +98,12 @@ impl Inner {
 
 impl AsyncWrite for Socket {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        pinned(&mut self.lock().tcp)?.poll_write(cx, bytes)
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(self: Pin<&mut Self>, cx: &mut Context<'_>, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
-        pinned(&mut self.lock().tcp)?.poll_write_vectored(cx, slices)
+        let mut inner = self.lock();
+        if inner.is_corked { Poll::Pending } else { pinned(&mut inner.tcp)?.poll_write_vectored(cx, slices) }
     }
 
     fn is_write_vectored(&self) -> bool {

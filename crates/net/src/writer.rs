@@ -1,69 +1,38 @@
-//! The sending half of a connection, and the frames that it sends.
+//! The sending half of a connection.
 
+use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::iter::once;
+use std::pin::Pin;
+use std::task::Poll;
 use std::time::Duration;
 
-use bytes::Bytes;
-use instep_protocol::frame::{HEADER_BYTES, Header};
-use serde::Serialize;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::{Error, Queue, Security, counters};
+use crate::socket::Socket;
+use crate::{Error, Frame, Queue, counters};
 
 /// A frame is two slices, and Linux takes 1,024 in one write.
 const BATCH_FRAMES: usize = 512;
 /// A batch is freed only when all of it is written, so it is kept to about a socket's buffer.
 const BATCH_BYTES: usize = 4 << 20;
 
-/// A message, encoded and checksummed once. Clones share its bytes.
-#[derive(Clone, Debug)]
-pub struct Frame {
-    /// The header and the head.
-    prefix: Bytes,
-    payload: Bytes,
-    header: Header,
-}
-
-impl Frame {
-    pub fn new(head: &impl Serialize, payload: Bytes) -> Self {
-        Self::with_header(head, payload, Header::of)
-    }
-
-    /// A frame for connections with this security only. Under TLS that saves a pass over the payload.
-    pub fn under(security: &Security, head: &impl Serialize, payload: Bytes) -> Self {
-        Self::with_header(head, payload, if security.tls().is_some() { Header::without_checksum } else { Header::of })
-    }
-
-    fn with_header(head: &impl Serialize, payload: Bytes, header: fn(&[u8], &[u8]) -> Header) -> Self {
-        let head = instep_protocol::encode(head);
-        let header = header(&head, &payload);
-        let mut prefix = Vec::with_capacity(HEADER_BYTES + head.len());
-        prefix.extend_from_slice(&header.to_bytes());
-        prefix.extend_from_slice(&head);
-        Self { prefix: prefix.into(), payload, header }
-    }
-
-    /// A frame with no payload.
-    pub fn of(head: &impl Serialize) -> Self {
-        Self::new(head, Bytes::new())
-    }
-
-    /// Its size on the wire.
-    pub fn bytes(&self) -> usize {
-        self.prefix.len() + self.payload.len()
-    }
-}
-
 /// Writes frames.
 pub struct Writer {
     stream: Box<dyn AsyncWrite + Send + Unpin>,
     stall_limit: Option<Duration>,
     is_on_tcp: bool,
+    /// The socket beneath the stream, if that is TLS.
+    under_tls: Option<Socket>,
 }
 
 impl Writer {
-    pub(crate) fn new(stream: impl AsyncWrite + Send + Unpin + 'static, is_on_tcp: bool) -> Self {
-        Self { stream: Box::new(stream), stall_limit: None, is_on_tcp }
+    pub(crate) fn new(
+        stream: impl AsyncWrite + Send + Unpin + 'static,
+        is_on_tcp: bool,
+        under_tls: Option<Socket>,
+    ) -> Self {
+        Self { stream: Box::new(stream), stall_limit: None, is_on_tcp, under_tls }
     }
 
     /// From now on a send fails if the connection takes none of its bytes for this long.
@@ -101,24 +70,39 @@ impl Writer {
         if self.is_on_tcp {
             counters::add_messages(frames.len());
         }
-        let parts = frames.iter().flat_map(|frame| [&frame.prefix, &frame.payload]);
-        let mut slices: Vec<_> = parts.filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)).collect();
+        let mut verdict: &[u8] = &[];
+        for run in frames.split_inclusive(|frame| frame.is_intact.is_some()) {
+            let is_intact = run.last().and_then(|frame| frame.is_intact.as_ref());
+            let parts = run.iter().flat_map(|frame| [&frame.prefix[..], &frame.payload[..]]);
+            self.write_parts(once(verdict).chain(parts), is_intact.is_some()).await?;
+            verdict = is_intact.map_or(&[], |is_intact| if is_intact() { &[1] } else { &[0] });
+        }
+        self.write_parts(once(verdict), false).await?;
+        Ok(within(self.stall_limit, self.stream.flush()).await?)
+    }
+
+    /// If more `follows` at once, the records wait for that, which saves a system call and the receiver's wake-up.
+    async fn write_parts(&mut self, parts: impl Iterator<Item = &[u8]>, follows: bool) -> io::Result<()> {
+        let mut slices = Vec::from_iter(parts.filter(|part| !part.is_empty()).map(IoSlice::new));
         let mut rest = slices.as_mut_slice();
+        let under_tls = self.under_tls.as_ref().filter(|_| follows);
         while !rest.is_empty() {
-            let write = self.stream.write_vectored(rest);
-            let written = match self.stall_limit {
-                Some(limit) => tokio::time::timeout(limit, write).await.map_err(io::Error::from)?,
-                None => write.await,
-            };
-            match written? {
-                0 => return Err(io::Error::from(io::ErrorKind::WriteZero).into()),
+            let write = poll_fn(|cx| {
+                let mut write = || Pin::new(&mut self.stream).poll_write_vectored(cx, rest);
+                under_tls.map(|socket| socket.corked(&mut write)).filter(Poll::is_ready).unwrap_or_else(write)
+            });
+            match within(self.stall_limit, write).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
                 written => IoSlice::advance_slices(&mut rest, written),
             }
         }
-        let flush = self.stream.flush();
-        match self.stall_limit {
-            Some(limit) => Ok(tokio::time::timeout(limit, flush).await.map_err(io::Error::from)??),
-            None => Ok(flush.await?),
-        }
+        Ok(())
+    }
+}
+
+async fn within<T>(limit: Option<Duration>, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    match limit {
+        Some(limit) => tokio::time::timeout(limit, work).await?,
+        None => work.await,
     }
 }

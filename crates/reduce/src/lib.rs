@@ -18,4 +18,4 @@ pub use instep_protocol::piece::SHARD_BYTES;
 pub use lanes::{LanePlan, LaneReports, MOST_LANES, Stripe, Striping};
 pub use layout::Layout;
 pub use links::{ConnectionEvent, ConnectionId, Errand, Inflow, LinkAction, LinkMessage, Links};
-pub use sum::{Chunk, Summary, Terms, Totals, find_non_finite, sum_local};
+pub use sum::{Chunk, Summary, Terms, Totals, borrow_local, find_non_finite, sum_local};

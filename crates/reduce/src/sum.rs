@@ -102,6 +102,15 @@ pub struct Summary {
 }
 
 impl Summary {
+    fn narrow(only: &Contributor) -> Self {
+        Self { weight: only.weight, is_narrow: true, has_non_finite: false }
+    }
+
+    /// Only such a partial may be [borrowed](borrow_local).
+    pub fn is_narrow(self) -> bool {
+        self.is_narrow
+    }
+
     /// Of a narrow partial, which doesn't say whose it is.
     fn lone_member(self) -> Contributor {
         Contributor { rank: Rank::default(), weight: self.weight }
@@ -137,22 +146,39 @@ pub fn sum_local<'a>(
     source: impl Fn(usize, usize) -> &'a [u8],
 ) -> Chunk {
     let len = (range.end - range.start) as usize;
-    // A narrow partial doesn't say whose it is.
-    let needs_rank = |(tensor, _): (usize, _)| matches!(layout.signatures()[tensor].op, Op::Broadcast(_));
-    if let [only] = contributors
-        && (layout.partial_bytes(&range) > len + len / 4 || widens_while_merging(layout, range.clone()))
-        && !layout.spans(range.clone()).any(needs_rank)
-    {
+    if let Some(only) = narrow_contributor(layout, range.clone(), contributors) {
         let mut out = Vec::with_capacity(len);
         for (tensor, span) in layout.spans(range) {
             let end = out.len() + span.len();
             out.extend_from_slice(&source(0, tensor)[unpadded(&layout.signatures()[tensor], span)]);
             out.resize(end, 0);
         }
-        let summary = Summary { weight: only.weight, is_narrow: true, has_non_finite: false };
-        return Chunk { bytes: out.into(), summary };
+        return Chunk { bytes: out.into(), summary: Summary::narrow(only) };
     }
     sum_widened(layout, range, contributors, totals, |who, tensor, part| &source(who, tensor)[part])
+}
+
+/// The same as [`sum_local`] without a copy, if the partial is a part of one tensor as it is. `lend(tensor)` gives all of that.
+pub fn borrow_local(
+    layout: &Layout,
+    range: Range<u64>,
+    contributors: &[Contributor],
+    lend: impl FnOnce(usize) -> Bytes,
+) -> Option<Chunk> {
+    let only = narrow_contributor(layout, range.clone(), contributors)?;
+    let (tensor, span) = layout.spans(range.clone()).next()?;
+    let span = unpadded(&layout.signatures()[tensor], span);
+    let is_whole = span.len() as u64 == range.end - range.start;
+    is_whole.then(|| Chunk { bytes: lend(tensor).slice(span), summary: Summary::narrow(only) })
+}
+
+/// The host's lone member, if leaving its tensors as they are saves bytes or a pass.
+fn narrow_contributor<'a>(layout: &Layout, range: Range<u64>, all: &'a [Contributor]) -> Option<&'a Contributor> {
+    let ([only], len) = (all, (range.end - range.start) as usize) else { return None };
+    // A narrow partial doesn't say whose it is.
+    let needs_rank = |(tensor, _): (usize, _)| matches!(layout.signatures()[tensor].op, Op::Broadcast(_));
+    let pays = layout.partial_bytes(&range) > len + len / 4 || widens_while_merging(layout, range.clone());
+    (pays && !layout.spans(range).any(needs_rank)).then_some(only)
 }
 
 /// Whether [`merge`] can take a narrow partial of `range` as it is. Otherwise it makes a wide copy first.

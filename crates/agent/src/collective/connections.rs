@@ -156,6 +156,12 @@ impl Receiver {
             match message {
                 ToPeer::Shard(head) => self.shelve(head, payload),
                 ToPeer::Link(message) => self.inbox.post(Input::Peer(self.peer, message, payload)),
+                ToPeer::Borrowed(message) => {
+                    // Otherwise its attempt is over for the sender, and soon will be here.
+                    if let Some(payload) = Frame::intact(payload) {
+                        self.inbox.post(Input::Peer(self.peer, message, payload));
+                    }
+                }
             }
             if is_large {
                 tokio::task::yield_now().await;

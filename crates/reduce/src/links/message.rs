@@ -33,6 +33,16 @@ pub enum LinkMessage {
     Redial,
 }
 
+impl LinkMessage {
+    /// The chunk that goes with it, unless that is one which this host only relays.
+    pub fn own_chunk(&self) -> Option<&ChunkHead> {
+        match self {
+            Self::Direct(Errand::Chunk(head)) | Self::Forward { errand: Errand::Chunk(head), .. } => Some(head),
+            _ => None,
+        }
+    }
+}
+
 /// What may go through a relay host.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Errand {

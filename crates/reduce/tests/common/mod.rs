@@ -10,7 +10,8 @@ use instep_protocol::grid::Grid;
 use instep_protocol::tensor::{DType, Op, Signature};
 use instep_protocol::{AttemptId, Rank};
 use instep_reduce::{
-    Action, ChunkHead, Contributor, Exchange, Layout, Task, Team, Totals, Tuning, find_non_finite, sum_local,
+    Action, ChunkHead, Contributor, Exchange, Layout, Task, Team, Totals, Tuning, borrow_local, find_non_finite,
+    sum_local,
 };
 
 pub const ATTEMPT: AttemptId = AttemptId { index: 7, hash: 0xabc };
@@ -194,11 +195,10 @@ impl<'a> Fleet<'a> {
                 let ((first, layout), members) = (&self.rounds[round as usize], &self.job.hosts[me]);
                 let source =
                     |who: usize, tensor: usize| &self.job.inputs[members[who].rank.0 as usize][first + tensor][..];
-                host.exchange.handle_local(
-                    round,
-                    shard,
-                    sum_local(layout, layout.shard(shard), members, totals, source),
-                );
+                let lend = |tensor: usize| self.job.inputs[members[0].rank.0 as usize][first + tensor].clone();
+                let borrowed = borrow_local(layout, layout.shard(shard), members, lend);
+                let summed = || sum_local(layout, layout.shard(shard), members, totals, source);
+                host.exchange.handle_local(round, shard, borrowed.unwrap_or_else(summed));
             }
             Event::Compute(task) => host.exchange.handle_done(task.run()),
             Event::Chunk(from, head, payload) => host.exchange.handle_chunk(from, head, payload).unwrap(),
