@@ -12,7 +12,7 @@ use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, Server
 use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::version::TLS13;
-use rustls::{CipherSuite, ClientConfig, DigitallySignedStruct, NamedGroup, ServerConfig, SignatureScheme};
+use rustls::{ClientConfig, DigitallySignedStruct, NamedGroup, ServerConfig, SignatureScheme, SupportedCipherSuite};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use crate::Error;
@@ -34,14 +34,17 @@ pub(crate) struct Tls {
 
 impl Tls {
     pub fn new() -> Result<Self, Error> {
+        Self::with_cipher(quickest_cipher())
+    }
+
+    fn with_cipher(cipher: SupportedCipherSuite) -> Result<Self, Error> {
         // Deprecated only for having no post-quantum key exchange, which we do without: see journal/handshake.md.
         #[allow(deprecated)]
         let mut provider = rustls::crypto::ring::default_provider();
         // The libraries prefer P-384, which costs several times as much as X25519 and P-256. A wide fleet makes thousands
         // of handshakes at once.
         provider.kx_groups.retain(|group| group.name() == NamedGroup::X25519);
-        // It is a quarter faster than the default, and as strong as that key exchange.
-        provider.cipher_suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+        provider.cipher_suites = vec![cipher];
         let provider = Arc::new(provider);
         let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256).map_err(failed)?;
         let certificate =
@@ -77,6 +80,19 @@ impl Tls {
         let binding = stream.get_ref().1.export_keying_material([0; 32], EXPORTER_LABEL, None).map_err(failed)?;
         Ok((stream.into(), binding))
     }
+}
+
+/// AES-128-GCM is a quarter faster than the default, and as strong as the key exchange. AWS-LC's is half as quick again as
+/// ring's with AVX-512, and half as quick without. The two ends need not have the same. See journal/passes.md.
+fn quickest_cipher() -> SupportedCipherSuite {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("avx512vl")
+        && is_x86_feature_detected!("vaes")
+        && is_x86_feature_detected!("vpclmulqdq")
+    {
+        return rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    }
+    rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256
 }
 
 fn failed(error: impl Display) -> Error {
@@ -119,5 +135,32 @@ impl ServerCertVerifier for AnyCertificate {
 
     fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
         self.0.supported_schemes()
+    }
+}
+
+#[cfg(all(test, target_arch = "x86_64"))]
+mod tests {
+    use rustls::crypto::{aws_lc_rs, ring};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn either_library_talks_to_either() {
+        let ciphers = [ring::cipher_suite::TLS13_AES_128_GCM_SHA256, aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        let ends = ciphers.map(|cipher| Tls::with_cipher(cipher).unwrap());
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let sent = Vec::from_iter((0..40_000u32).map(|it| (it % 251) as u8));
+        for (client, server) in [(0, 1), (1, 0), (1, 1)] {
+            let near = Socket::new(TcpStream::connect(listener.local_addr().unwrap()).await.unwrap());
+            let far = Socket::new(listener.accept().await.unwrap().0);
+            let ((mut near, ours), (mut far, theirs)) =
+                tokio::try_join!(ends[client].connect(near), ends[server].accept(far)).unwrap();
+            let mut received = vec![0; sent.len()];
+            let send = async { near.write_all(&sent).await.and(near.flush().await) };
+            tokio::try_join!(send, far.read_exact(&mut received)).unwrap();
+            assert!(ours == theirs && received == sent);
+        }
     }
 }
