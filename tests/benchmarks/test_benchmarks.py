@@ -14,6 +14,8 @@ COMMANDS = {
     "python benchmarks/trainers/step_time.py --workers 2 --frameworks accelerate --sizes small": r"ratio \d",
     "python benchmarks/trainers/thin_links.py run curve.json --steps 100 --local-steps 50": r"goodput \d",
     "python -m full_size out --hosts 2 --workers 1 --scale 0.001 --compute-s 0.1": "passed",
+    "python -m large_steps.bandwidth --mib 4 --hosts 2 --steps 3 --turns 1 --dir $PWD": r"instep/gloo = \d",
+    "python -m large_steps.loss_curves --hosts 2 --workers 1 --steps 4 --seeds 1": r"rounded +\d",
     "python -m peers --runtimes instep --workloads flat-out --sizes 16 --repeats 1 --duration 2 --out out": "instep",
 }
 
