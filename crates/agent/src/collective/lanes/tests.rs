@@ -16,8 +16,8 @@ use instep_worker::heap::Heap;
 use super::*;
 use crate::message::{Purpose, ToPeer};
 
-/// One stripe, of which each of two hosts owns half.
-const BYTES: usize = 256 << 10;
+/// Two stripes, of which each of two hosts owns half.
+const BYTES: usize = 512 << 10;
 const HOSTS: [HostId; 2] = [HostId { disk: 1, boot: 0 }, HostId { disk: 2, boot: 0 }];
 
 /// The lanes of the first host. The test plays the second, which never hears of an abort.
@@ -105,11 +105,12 @@ async fn a_partial_that_is_still_queued_at_an_abort_never_arrives_with_the_next_
         host.settle().await;
         host.begin(2);
         let (mut reader, _writer) = host.connect().await;
-        let (first, second) = (next_chunk(&mut reader).await, next_chunk(&mut reader).await);
-        assert_eq!((first.0.attempt.index, second.0.attempt.index), (1, 2));
-        // Without TLS it was copied when it was queued.
-        assert!(first.1 == (!uses_tls).then(|| vec![1; BYTES / 2].into()));
-        assert!(second.1 == Some(vec![2; BYTES / 2].into()));
+        for index in [1, 1, 2, 2] {
+            let (head, payload) = next_chunk(&mut reader).await;
+            // Without TLS it was copied when it was queued.
+            let arrives = index == 2 || !uses_tls;
+            assert!(head.attempt.index == index && payload == arrives.then(|| vec![index as u8; BYTES / 4].into()));
+        }
     }
 }
 
@@ -120,6 +121,7 @@ async fn a_result_that_was_summed_after_an_abort_is_never_sent() {
         host.begin(1);
         let (mut reader, _writer) = host.connect().await;
         let (head, partial) = next_chunk(&mut reader).await;
+        next_chunk(&mut reader).await;
         // The lane stands still, with the peer's partial in its inbox before the news of the abort.
         let ((has_stopped, stopped), (go_on, gate)) = (oneshot::channel(), std::sync::mpsc::channel::<()>());
         host.thread().spawn(async move { (has_stopped.send(()), gate.recv()) });
