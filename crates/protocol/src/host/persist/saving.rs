@@ -25,8 +25,6 @@ pub struct Saving {
     copied: BTreeMap<u32, (Source, u64)>,
     /// The objects whose puts have been started.
     started: BTreeSet<u32>,
-    /// The slices that have gone to the disk beside the store.
-    cached: BTreeSet<u32>,
     /// All that the leader has been told, to be repeated after a lost link.
     reports: Vec<SnapshotReport>,
     /// The slices whose writes to the disk have not ended, if those count.
@@ -92,7 +90,6 @@ impl Saving {
             copying: copiers.map(|(serial, chore)| (*serial, chore.copy.clone())).collect(),
             copied: BTreeMap::new(),
             started: BTreeSet::new(),
-            cached: BTreeSet::new(),
             reports: Vec::new(),
             writing: BTreeSet::new(),
             is_own: false,
@@ -185,6 +182,9 @@ impl Saving {
             self.copied.insert(slice.index, (source, len));
             if self.order.required == Sink::Disk {
                 self.writing.insert(slice.index);
+            }
+            // With a store, the disk is only a cache.
+            if self.order.required == Sink::Disk || (cx.disk.can_cache(cx.now, len) && cx.has_memory_to_cache(len)) {
                 self.write(cx, slice.index, Sink::Disk);
             }
         }
@@ -198,17 +198,8 @@ impl Saving {
             if !self.copied.contains_key(&self.slice_of(object)) {
                 self.order.puts.push(object);
             } else if self.started.insert(object) {
-                self.cache(cx, self.slice_of(object));
                 self.write(cx, object, Sink::Store);
             }
-        }
-    }
-
-    /// With a store, a slice goes only to the disk of the host that puts it, and only if that costs no wait.
-    fn cache(&mut self, cx: &mut Context, index: u32) {
-        let Some(&(_, len)) = self.copied.get(&index) else { return };
-        if cx.disk.can_cache(cx.now, len) && cx.has_memory_to_cache(len) && self.cached.insert(index) {
-            self.write(cx, index, Sink::Disk);
         }
     }
 
@@ -315,23 +306,6 @@ mod tests {
         }
         let manifest = saving.completed(&cx, &Manifest::default()).unwrap();
         assert_eq!((manifest.hashes, manifest.state_hash), (vec![0, 1, 2], 15));
-    }
-
-    #[test]
-    fn beside_a_store_a_host_caches_only_the_slices_that_it_puts_and_each_once() {
-        let mut cx = Context { leader: Some(0), ..Context::default() };
-        let order = Order { count: 3, required: Sink::Store, puts: vec![1], ..Order::default() };
-        let mut saving = Saving::begin(&mut cx, &BTreeMap::new(), order);
-        saving.copying.insert(1, vec![0, 1, 2]);
-        let slices = (0..3).map(|index| SliceHashes { index, checksum: 0, blocks: 0 }).collect();
-        saving.handle_copied(&mut cx, 1, 0, Copied { state_bytes: 3 << 20, model: 0, slices });
-        // It tries its own slice again, and takes over the last.
-        saving.handle_puts(&mut cx, vec![4, 5]);
-        let cached = cx.out.iter().filter_map(|action| match action {
-            Action::Write(write) if write.to_disk => Some(write.pieces[0].0.index),
-            _ => None,
-        });
-        assert_eq!(Vec::from_iter(cached), [1, 2]);
     }
 
     #[test]
