@@ -7,6 +7,7 @@ mod apply;
 mod entry;
 mod farewell_hashes;
 mod results;
+mod unlogged;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -124,6 +125,9 @@ pub struct JobState {
     /// computation, so it is confirmed if it has one of these hashes.
     #[serde(default)]
     pub dropped_replays: Vec<Replay>,
+    /// The agreed attempt whose result `instep recover` has accepted, even if only one worker has hashed it.
+    #[serde(default)]
+    pub accepted_result: Option<AttemptId>,
     pub stopped: bool,
     /// The members have reached the end of their loop. Another loop, or another run, may take further steps.
     pub finished: bool,
@@ -292,6 +296,7 @@ impl JobState {
             format: Format::NEWEST,
             non_finite: self.non_finite.then(false),
             undo: UndoRule::ByEntries,
+            is_unlogged: false,
         }
     }
 
