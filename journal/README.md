@@ -54,11 +54,13 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Whom a mismatch hurts](mismatch.md)
 - [Mixing data sets](mixing-data.md)
 - [Model checking, and an independent review](model-checking.md)
+- [Keeping bfloat16 narrow between hosts](narrow-sums.md)
 - [What the leader is told, and how it proves a mismatch](negotiation.md)
 - [Gradients that are not finite](non-finite.md)
 - [Watching the job without slowing it](observability.md)
 - [One authority for what is committed](one-authority.md)
 - [One map of the pieces, and one list of the wanted ones](one-view-of-the-pieces.md)
+- [Fewer passes over a step's bytes](passes.md)
 - [Whom to wait for](patience.md)
 - [Measuring the peers fairly](peers.md)
 - [Shared memory that a GPU has pinned](pinned-memory.md)

@@ -89,7 +89,7 @@ From Python, on the quiet Zen 3 with 2 hosts of 2, a step of 4 KiB took 1.6 to 2
 12 to 18 in 16-bit floats, and 10 to 21 in integers. The worst was the `sample_mean` of i32s.
 
 ## What lost
-The first four are in commit 7ee83d6e. Times are for 256 MiB on 8 cores of the quiet Zen 3, where the same code took 195 to 218 ms, one run each.
+[A later page](passes.md) has the second try at AWS-LC and at rustls's copies. The first four are in commit 7ee83d6e. Times are for 256 MiB on 8 cores of the quiet Zen 3, where the same code took 195 to 218 ms, one run each.
 
 | idea | result |
 | --- | --- |

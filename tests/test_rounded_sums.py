@@ -79,3 +79,19 @@ def test_members_that_choose_differently_are_a_mismatch(cluster):
     cluster.host(choose_by_slot, 3, min_workers=3, patience=600)
     message = cluster.wait_events("mismatch")[0].message
     assert "grad" in message and "mean with round_partial_sums" in message
+
+
+def average_in_groups():
+    def apply(update):
+        log("applied", is_right=np.array_equal(update["mean"], mean_of(3, update.step, rounds=True)))
+
+    with instep.join({}, apply, batch=1, round_partial_sums=True) as job:
+        for step in job.steps(2):
+            step.submit("mean", terms(step.membership.rank, step.number))
+            step.advance()
+
+
+def test_groups_of_processes_round_as_plain_workers_do(cluster):
+    cluster.coordinator(min_workers=6, patience=600)
+    cluster.finish(*(cluster.host(average_in_groups, 2, processes=count) for count in (2, 1, 2)))
+    assert [event.is_right for event in cluster.events("applied")] == [True] * 20
