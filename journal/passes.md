@@ -47,7 +47,7 @@ rustls 0.23 copies a byte once on the way out and three times on the way in. `me
 We had expected a tenth from 0.24. We suppose that a copy within the cache is nearly free, and that the time goes to the first touch of each new chunk, whichever pass makes it. No counter was read. Chunks that stay in the cache are the next thing to try.
 
 ## Copies beside a store
-A byte went to the store and to `--copies` disks. Now one disk caches a part of the log. With four hosts, the agents' time outside the lanes fell from 2.5 to 1.6 core-seconds for each GB.
+A byte went to the store and to `--copies` disks. Now one disk caches a part of the log. With four hosts, the agents' time outside the lanes fell from 2.6 to 1.7 core-seconds for each GB.
 
 One copy of a snapshot failed. Scripts of the simulator then lost a whole job that had survived: its store is lost, and one host of three stays away. A kept step has no other source for a repair either. So snapshots are cached as before.
 
