@@ -20,7 +20,7 @@ use crate::oracle::{LeaderKnowledge, Oracle};
 use crate::processor::Processor;
 use crate::scenario::{Mix, Scenario};
 use crate::storage::{Put, Storage, StoreCall, StoreId};
-use crate::worker::Arena;
+use crate::worker::{Arena, Watching};
 use crate::{Tally, Violation, agent, control, worker};
 
 pub const fn ms(millis: u64) -> Duration {
@@ -110,6 +110,7 @@ pub struct World {
     pub verbosity: Verbosity,
     pub scenario: Scenario,
     pub finishing: Finishing,
+    pub watching: Watching,
     queue: BinaryHeap<Reverse<(Time, u64, usize)>>,
     events: Vec<Option<Event>>,
     vacant: Vec<usize>,
@@ -168,10 +169,16 @@ impl World {
         if mix.always_has(crate::Rarity::Overtaking) {
             finishing.let_steps_overtake();
         }
-        Self::with(scenario, finishing, Dice::new(rng, false), verbosity)
+        Self::with(scenario, finishing, Watching::draw(seed), Dice::new(rng, false), verbosity)
     }
 
-    pub fn with(scenario: Scenario, finishing: Finishing, mut rng: Dice, verbosity: Verbosity) -> Self {
+    pub fn with(
+        scenario: Scenario,
+        finishing: Finishing,
+        watching: Watching,
+        mut rng: Dice,
+        verbosity: Verbosity,
+    ) -> Self {
         let (machines, seats) = (scenario.crews.len() + 1, scenario.coordinators + 2);
         let mut storage = Storage::new(machines);
         let operator = Operator::new(scenario.store.then(|| storage.add_store()));
@@ -183,6 +190,7 @@ impl World {
             rng,
             verbosity,
             finishing,
+            watching,
             queue: BinaryHeap::new(),
             events: Vec::new(),
             vacant: Vec::new(),

@@ -174,7 +174,8 @@ impl Setup {
         let finishing = self.commits_one_in.into_iter().fold(finishing, Finishing::committing_one_in);
         let finishing = finishing.dropping_one_in(self.drops_one_in);
         let dice = Dice::new(Rng::with_seed(seed), self.steady);
-        let mut world = World::with(self.scenario(&perturbation), finishing, dice, verbosity);
+        let mut world =
+            World::with(self.scenario(&perturbation), finishing, crate::worker::Watching::draw(seed), dice, verbosity);
         world.after(ms(100), Event::Inspect);
         Script {
             cluster: Cluster::of(world),
