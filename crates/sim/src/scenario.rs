@@ -43,6 +43,8 @@ pub enum Rarity {
     Delegates,
     /// Twelve to sixteen machines of one worker, so that a job with a store defers its audit. Otherwise no run.
     Wide,
+    /// Large tensors come one by one and few steps wait, so plans have several rounds, which are summed ahead. Otherwise no run.
+    Planned,
     /// The loop has a last step, so that faults also strike a job that has finished. Otherwise 1 run in 8.
     Ending,
 }
@@ -132,6 +134,8 @@ pub struct Scenario {
     pub renames: bool,
     /// One tensor is large enough to be worth a round of its own, of two shards. It is in one step of so many.
     pub ballast: Option<u64>,
+    /// See [`Rarity::Planned`].
+    pub is_planned: bool,
     /// Learners join from the members' memory, as they would if steps were large.
     pub prefers_frozen_states: bool,
     /// The state's words, and how many bytes each is said to have. Large ones make several slices, and tiny ones make
@@ -154,7 +158,8 @@ impl Scenario {
     pub fn draw(rng: &mut Rng, mix: &Mix) -> Self {
         let mut one_in = |n: u32| rng.u32(..n) == 0;
         let (embedded, marathon, store, shared) = (one_in(12), one_in(100), one_in(2), one_in(2));
-        let wants_slow_steps = mix.always_has(Rarity::LongFaults) || mix.always_has(Rarity::HugeState);
+        let is_planned = mix.always_has(Rarity::Planned);
+        let wants_slow_steps = is_planned || mix.always_has(Rarity::LongFaults) || mix.always_has(Rarity::HugeState);
         let marathon = (marathon && !wants_slow_steps) || mix.always_has(Rarity::ManySteps);
         let long_faults = (one_in(40) || mix.always_has(Rarity::LongFaults)) && !marathon;
         let huge = (one_in(500) || mix.always_has(Rarity::HugeState)) && !marathon;
@@ -176,10 +181,10 @@ impl Scenario {
         let workers: u32 = crews.iter().sum();
         let min_workers = if rng.u32(..4) == 0 { rng.u32(1..=workers) } else { 1 };
         let max_workers = if rng.u32(..6) == 0 { rng.u32(min_workers..=workers) } else { u32::MAX };
-        let computes: &[u64] = if long_faults || huge { &[300] } else { &[15, 40, 40, 100, 100, 300] };
+        let computes: &[u64] = if long_faults || huge || is_planned { &[300] } else { &[15, 40, 40, 100, 100, 300] };
         let compute = if marathon { ms(1) } else { ms(pick(rng, computes)) };
         let overtakes = mix.always_has(Rarity::Overtaking);
-        let storm = ms(if marathon || overtakes { 20_000 } else { pick(rng, &[3_000, 6_000, 12_000]) });
+        let storm = ms(if marathon || overtakes || is_planned { 20_000 } else { pick(rng, &[3_000, 6_000, 12_000]) });
         let steps = rng.u64(1..=(storm.as_millis() / (compute.as_millis() + 10)) as u64);
         let global_batch = (rng.u32(..3) == 0).then(|| rng.u64(1..=12));
         let ending = if mix.always_has(Rarity::Ending) { 1 } else { rng.u32(..8) };
@@ -222,12 +227,13 @@ impl Scenario {
                 intake: pick(rng, &[16, 4096]),
                 radix: 2,
                 links: 1,
-                window: rng.usize(1..4),
+                window: rng.usize(1..4) * if is_planned { 4 } else { 1 },
             },
             lanes: if steps % 4 == 1 { 2 } else { 1 },
-            tensors: rng.u32(1..=4),
-            renames,
-            ballast: (ballast && !marathon).then_some(5),
+            tensors: rng.u32(1..=4).max(if is_planned { 4 } else { 1 }),
+            renames: renames && !is_planned,
+            is_planned,
+            ballast: (ballast && !marathon && !is_planned).then_some(5),
             prefers_frozen_states: steps % 3 == 1 || mix.always_has(Rarity::FrozenStates),
             words: rng.u64(1..=5),
             word_bytes: if huge {
@@ -239,7 +245,10 @@ impl Scenario {
             },
             faults: Fault::ALL.into_iter().filter(|_| rng.u32(..share) == 0).collect(),
             // A job that is struck all the time seldom gets as far as overtaking a step.
-            fault_gap: ms(pick(rng, if overtakes { &[1_000, 2_000, 4_000] } else { &[100, 300, 600, 1_000, 2_000] })),
+            fault_gap: ms(pick(
+                rng,
+                if overtakes || is_planned { &[1_000, 2_000, 4_000] } else { &[100, 300, 600, 1_000, 2_000] },
+            )),
             ambushes: rng.bool() && !marathon,
             longest_fault: if long_faults { MINUTES } else { ms(pick(rng, &[300, 1_000, 1_000, 3_000, 12_000])) },
             storm,
@@ -253,7 +262,13 @@ impl Scenario {
 
     /// With several lanes, even a few bytes use them all, and are cut into stripes.
     pub fn striping(&self) -> Striping {
-        let part_bytes = if self.lanes > 1 && self.ballast.is_none() { 16 } else { instep_reduce::SHARD_BYTES };
+        let part_bytes = if self.is_planned {
+            32 << 10
+        } else if self.lanes > 1 && self.ballast.is_none() {
+            16
+        } else {
+            instep_reduce::SHARD_BYTES
+        };
         Striping { part_bytes, lane_work: 1, link_bytes: 1, window_bytes: 0 }
     }
 

@@ -50,6 +50,7 @@ fn the_promises_hold_under_every_kind_of_fault() {
         "turns carried",
         "unsynced writes lost",
         "writes that a full store refused",
+        "watched results hashed",
         "waits: data lost",
         "waits: no quorum of witnesses",
         "fault: LedgerBack",
@@ -109,6 +110,18 @@ fn the_promises_hold_while_steps_are_kept() {
         let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
         assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
         assert!(summary.tally.of("records with a kept step") > 1_000);
+    }
+}
+
+#[test]
+fn the_promises_hold_while_planned_rounds_are_summed_ahead() {
+    const FIRST: u64 = 4_000_000;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = sweep(FIRST..FIRST + 100, &Mix::Always(vec![Rarity::Planned], Box::new(Mix::Full)), cores);
+    let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
+    for what in ["stripes summed ahead", "finished shards withdrawn", "half-finished shards withdrawn"] {
+        assert!(summary.tally.of(what) > 0, "the sample had no {what}");
     }
 }
 

@@ -86,7 +86,7 @@ impl Host {
             ToHost::Copy(order) => self.copying.handle_order(&mut self.cx, order),
             ToHost::CheckStore { fence, probe } => self.cx.out.push_back(Action::CheckStore { fence, probe }),
             ToHost::Plan { attempt, id, plan } => {
-                self.plan = plan.map(|plan| Arc::new(KnownPlan::new(plan))).or(self.plan.take());
+                self.plan = plan.map(|plan| Arc::new(KnownPlan::new(plan, &self.catalogue))).or(self.plan.take());
                 self.planned = Some((attempt, id));
             }
             ToHost::CancelPlan(attempt) => {

@@ -27,6 +27,8 @@ struct Round {
     /// `None` if the round was withdrawn, or has nothing for this lane.
     layout: Option<Arc<Layout>>,
     stripes: Arc<[Stripe]>,
+    /// Its tensors that are not on this host yet, in order.
+    absent: Vec<usize>,
     /// The turn of its first shard: see [`plan::Circle::cut`].
     turn: u64,
 }
@@ -40,6 +42,8 @@ pub struct Exchange {
     next: Place,
     /// Started and unfinished, oldest first.
     started: VecDeque<Place>,
+    /// Those of them whose local sums wait for a tensor.
+    waiting: Vec<Place>,
     /// Those started, and those that a faster host has sent a partial of.
     shards: BTreeMap<Place, Shard>,
     /// Partials of rounds that this host has not yet heard of, with their senders.
@@ -57,6 +61,7 @@ impl Exchange {
             rounds: Vec::new(),
             next: (0, 0),
             started: VecDeque::new(),
+            waiting: Vec::new(),
             shards: BTreeMap::new(),
             early: BTreeMap::new(),
             refused: VecDeque::new(),
@@ -65,20 +70,43 @@ impl Exchange {
     }
 
     /// A round was announced, of which this lane has these stripes. Rounds in which it has none are left out.
-    pub fn handle_stripes(&mut self, round: u32, layout: Arc<Layout>, stripes: Arc<[Stripe]>) {
+    /// A stripe is summed once none of its tensors is `absent`.
+    pub fn handle_stripes(&mut self, round: u32, layout: Arc<Layout>, stripes: Arc<[Stripe]>, absent: Vec<usize>) {
         assert!(round as usize >= self.rounds.len() && !stripes.is_empty(), "rounds come in order");
         self.skip_to(round);
-        self.add_round(round, Some(layout), stripes);
+        self.add_round(round, Some(layout), stripes, absent);
+    }
+
+    /// Only these of that round's tensors are still absent.
+    pub fn handle_absent(&mut self, round: u32, absent: Vec<usize>) {
+        let Some(known) = self.rounds.get_mut(round as usize).filter(|it| it.layout.is_some()) else { return };
+        known.absent = absent;
+        std::mem::take(&mut self.waiting).into_iter().for_each(|place| self.sum_or_wait(place));
+    }
+
+    fn sum_or_wait(&mut self, place: Place) {
+        let Round { layout, stripes, absent, .. } = &self.rounds[place.0 as usize];
+        let mut spans = layout.iter().flat_map(|layout| layout.spans(stripes[place.1 as usize].range.clone()));
+        if !absent.is_empty() && spans.any(|(tensor, _)| absent.binary_search(&tensor).is_ok()) {
+            self.waiting.push(place);
+        } else {
+            self.shards[&place].start(&mut self.actions);
+        }
+    }
+
+    /// The started shards that other hosts can be expected to have begun. A round that lacks a tensor here may lack any there.
+    fn due(&self) -> impl Iterator<Item = Place> {
+        self.started.iter().copied().take_while(|place| self.rounds[place.0 as usize].absent.is_empty())
     }
 
     /// The same for a lane that has all of the round, with no shard cut further.
     pub fn handle_round(&mut self, round: u32, layout: Arc<Layout>) {
         let whole = |shard| Stripe { shard, range: layout.shard(shard), is_spread: false };
-        self.handle_stripes(round, layout.clone(), (0..layout.shards()).map(whole).collect());
+        self.handle_stripes(round, layout.clone(), (0..layout.shards()).map(whole).collect(), Vec::new());
     }
 
     fn skip_to(&mut self, round: u32) {
-        (self.rounds.len() as u32..round).for_each(|round| self.add_round(round, None, Arc::default()));
+        (self.rounds.len() as u32..round).for_each(|round| self.add_round(round, None, Arc::default(), Vec::new()));
     }
 
     /// Gives up rounds that some host will never start: all from the first on. Their chunks are dropped from here on.
@@ -87,14 +115,16 @@ impl Exchange {
         assert!(self.rounds.len() <= rounds.end as usize, "only the last rounds are withdrawn");
         self.rounds.truncate(first as usize);
         self.started.retain(|place| place.0 < first);
+        self.waiting.retain(|place| place.0 < first);
         self.shards.retain(|place, _| place.0 < first);
         self.next = self.next.min((first, 0));
         self.skip_to(rounds.end);
     }
 
-    fn add_round(&mut self, round: u32, layout: Option<Arc<Layout>>, stripes: Arc<[Stripe]>) {
+    fn add_round(&mut self, round: u32, layout: Option<Arc<Layout>>, stripes: Arc<[Stripe]>, absent: Vec<usize>) {
         let after = |last: &Round| last.turn.wrapping_add(last.stripes.len() as u64);
-        self.rounds.push(Round { layout, stripes, turn: self.rounds.last().map_or(self.team.attempt.index, after) });
+        let turn = self.rounds.last().map_or(self.team.attempt.index, after);
+        self.rounds.push(Round { layout, stripes, absent, turn });
         while let Some(entry) = self.early.first_entry().filter(|entry| entry.key().0.round == round) {
             let ((head, from), payload) = entry.remove_entry();
             if let Err(why) = self.deliver(from, head, payload) {
@@ -145,7 +175,7 @@ impl Exchange {
         self.refused.pop_front()
     }
 
-    /// The hosts that owe a chunk of a started shard, in order. They may themselves be waiting for someone else.
+    /// The hosts that owe a chunk of a shard that is due, in order. They may themselves be waiting for someone else.
     pub fn awaited(&self) -> Vec<usize> {
         self.missing().into_keys().collect()
     }
@@ -153,15 +183,15 @@ impl Exchange {
     /// What each of those hosts owes.
     pub fn missing(&self) -> BTreeMap<usize, Vec<ChunkHead>> {
         let mut missing: BTreeMap<usize, Vec<ChunkHead>> = BTreeMap::new();
-        for (host, head) in self.shards.range(..self.next).flat_map(|(_, shard)| shard.awaited()) {
+        for (host, head) in self.due().flat_map(|place| self.shards[&place].awaited()) {
             missing.entry(host).or_default().push(head);
         }
         missing
     }
 
-    /// The first shard that is started and unfinished.
+    /// The first unfinished shard, if it is due.
     pub fn oldest(&self) -> Option<Place> {
-        self.started.front().copied()
+        self.due().next()
     }
 
     /// Whether hosts sum in more than one level.
@@ -259,8 +289,8 @@ impl Exchange {
         }
         self.next = if shard + 1 < stripes.len() as u32 { (round, shard + 1) } else { (round + 1, 0) };
         self.started.push_back(place);
-        let (shard, actions) = self.open(place, layout);
-        shard.start(actions);
+        self.open(place, layout);
+        self.sum_or_wait(place);
         true
     }
 }

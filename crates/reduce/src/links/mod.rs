@@ -188,6 +188,11 @@ impl Links {
         }
     }
 
+    /// The rounds from this one on are given up. Some of their shards may have finished.
+    pub fn handle_withdrawn(&mut self, first_round: u32) {
+        self.attempt.iter_mut().for_each(|attempt| attempt.sent.handle_withdrawn(first_round));
+    }
+
     /// If the payload is a chunk for this host, returns its sender and its head. It may be of any attempt.
     pub fn handle_message(
         &mut self,

@@ -53,6 +53,11 @@ impl SentChunks {
         });
     }
 
+    /// The shards of these rounds no longer hold a place in any host's window, so they prove nothing about earlier ones.
+    pub fn handle_withdrawn(&mut self, first_round: u32) {
+        self.finished.retain(|(round, _)| *round < first_round);
+    }
+
     /// The chunks that would be lost with our connection to this peer.
     pub fn sent_directly_to(&self, peer: HostId) -> Vec<(ChunkHead, Bytes)> {
         let is_direct = |chunk: &&Chunk| chunk.recipients.iter().any(|to| to.host == peer && to.is_direct);

@@ -38,8 +38,8 @@ pub struct Exchanging {
 pub struct Lane {
     pub exchange: Exchange,
     stripes: BTreeMap<u32, Arc<[Stripe]>>,
-    /// The finished stripes of an unfinished shard.
-    result: Vec<u8>,
+    /// The finished stripes of an unfinished shard, with its round.
+    result: Option<(u32, Vec<u8>)>,
 }
 
 impl Exchanging {
@@ -57,8 +57,7 @@ impl Agent {
         self.exchanging = team.map(|team| {
             let plan = LanePlan::new(&team.membership, world.scenario.striping());
             let shape = instep_reduce::Team::of(attempt, &team, plan.tune(world.scenario.tuning));
-            let lane =
-                |_| Lane { exchange: Exchange::new(shape.clone()), stripes: BTreeMap::new(), result: Vec::new() };
+            let lane = |_| Lane { exchange: Exchange::new(shape.clone()), stripes: BTreeMap::new(), result: None };
             let (lanes, reports) = (self.peers.iter().map(lane).collect(), LaneReports::new(attempt));
             Exchanging { team, plan, lanes, reports, rounds: BTreeMap::new(), shards: BTreeMap::new() }
         });
@@ -76,18 +75,42 @@ impl Agent {
         let layout = Arc::new(Layout::with_shard_bytes(round.signatures.clone(), round.extent.shard_bytes()));
         for (lane, stripes) in exchanging.lanes.iter_mut().zip(exchanging.plan.add_round(&layout)) {
             if !stripes.is_empty() {
-                lane.exchange.handle_stripes(round.index, layout.clone(), stripes.clone());
+                lane.exchange.handle_stripes(round.index, layout.clone(), stripes.clone(), round.absent());
                 lane.stripes.insert(round.index, stripes);
             }
         }
         exchanging.rounds.insert(round.index, (round, layout));
     }
 
+    pub(super) fn place(&mut self, round: u32, places: Vec<u64>) {
+        let Some(exchanging) = &mut self.exchanging else { return };
+        let (known, _) = exchanging.rounds.get_mut(&round).expect("the round was given");
+        known.places = places;
+        exchanging.lanes.iter_mut().for_each(|lane| lane.exchange.handle_absent(round, known.absent()));
+    }
+
     pub(super) fn withdraw(&mut self, world: &mut World, rounds: std::ops::Range<u32>) {
         world.count("rounds withdrawn");
         let Some(exchanging) = &mut self.exchanging else { return };
         exchanging.plan.withdraw(rounds.clone());
-        exchanging.lanes.iter_mut().for_each(|lane| lane.exchange.handle_withdraw(rounds.clone()));
+        for (lane, peers) in exchanging.lanes.iter_mut().zip(&mut self.peers) {
+            lane.exchange.handle_withdraw(rounds.clone());
+            peers.links.handle_withdrawn(rounds.start);
+            if lane.result.take_if(|(round, _)| rounds.contains(round)).is_some() {
+                world.count("half-finished shards withdrawn");
+            }
+        }
+        for round in rounds {
+            let buffer = Buffer::Round { step: exchanging.team.step, attempt: self.begun, round };
+            let has_shards = exchanging.shards.remove(&buffer).is_some();
+            self.buffers.remove(&buffer);
+            if has_shards {
+                world.count("finished shards withdrawn");
+                if !exchanging.team.listeners.is_empty() {
+                    world.check(broken(Promise::Contract, "a listener may have a shard that is withdrawn".into()));
+                }
+            }
+        }
     }
 
     pub(super) fn receive_chunk(
@@ -135,7 +158,10 @@ impl Agent {
         };
         match action {
             Action::SumLocal { round, shard, range, totals } => {
-                let (Round { contributors, .. }, layout) = &exchanging.rounds[&round];
+                let (given @ Round { contributors, .. }, layout) = &exchanging.rounds[&round];
+                if !given.absent().is_empty() {
+                    world.tally.add("stripes summed ahead", 1);
+                }
                 let partial = sum_local(layout, range, contributors, totals, |who, tensor| source(round, who, tensor));
                 exchanging.lanes[lane].exchange.handle_local(round, shard, partial);
             }
@@ -155,12 +181,12 @@ impl Agent {
                     self.host
                         .handle_non_finite(self.begun, find_non_finite(layout, range.clone(), contributors, source));
                 }
-                let result = &mut exchanging.lanes[lane].result;
-                parts.iter().for_each(|part| result.extend_from_slice(part));
+                let (_, mut bytes) = exchanging.lanes[lane].result.take().unwrap_or_default();
+                parts.iter().for_each(|part| bytes.extend_from_slice(part));
                 if range.end < layout.shard(shard).end {
+                    exchanging.lanes[lane].result = Some((round, bytes));
                     return true;
                 }
-                let mut bytes = std::mem::take(result);
                 if shard + 1 == extent.shards {
                     signatures.iter().for_each(|signature| bytes.extend(encode(signature)));
                     bytes.extend([extent.payload as u32, shard + 1].into_iter().flat_map(u32::to_le_bytes));

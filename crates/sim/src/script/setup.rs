@@ -237,6 +237,7 @@ impl Setup {
             tuning: instep_reduce::Tuning { direct_up_to: 48, radix: 6, intake: 4096, links: 1, window: 2 },
             tensors: 2,
             renames: false,
+            is_planned: false,
             ballast: self.large_steps.then_some(1),
             prefers_frozen_states: self.prefers_frozen_states,
             words: WORDS,

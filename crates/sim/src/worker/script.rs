@@ -14,6 +14,9 @@ use crate::world::{Pid, World};
 /// Elements that make a tensor worth a round of its own, of two shards.
 const BALLAST: u64 = 66_000;
 
+/// The shape of a tensor that is worth a planned round of its own.
+const PLANNED_SHAPE: [u64; 2] = [2, 9_000];
+
 pub enum Move {
     Compute(Duration),
     /// Read the membership.
@@ -52,7 +55,8 @@ fn signature(name: String, dtype: DType, op: Op, shape: &[u64]) -> Signature {
 pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDeque<Move> {
     let (scenario, dice) = (&world.scenario, part_hash(step.0, b"script"));
     let kinds = [(DType::I64, Op::Sum), (DType::F32, Op::Mean), (DType::I64, Op::SampleMean), (DType::I64, Op::Max)];
-    let tensor = |(index, (dtype, op))| signature(format!("t{index}"), dtype, op, &[2, 3]);
+    let (is_planned, shape) = (scenario.is_planned, if scenario.is_planned { PLANNED_SHAPE } else { [2, 3] });
+    let tensor = |(index, (dtype, op))| signature(format!("t{index}"), dtype, op, &shape);
     let mut tensors: Vec<Signature> = (0..scenario.tensors).zip(kinds).map(tensor).collect();
     if scenario.renames {
         tensors.push(signature(format!("only in {step}"), DType::I64, Op::Sum, &[dice % 3]));
@@ -60,7 +64,11 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
     if scenario.ballast.is_some_and(|steps| dice % steps == 0) {
         tensors.push(signature("ballast".into(), DType::I64, Op::Sum, &[BALLAST]));
     }
-    let mut pivot = (dice % 3 == 0).then_some(0);
+    if is_planned && dice % 7 == 0 {
+        // The others are summed ahead, in rounds that are then withdrawn.
+        tensors.remove((dice / 7 % 4) as usize);
+    }
+    let mut pivot = (dice % if is_planned { 23 } else { 3 } == 0).then_some(0);
     match mistake {
         Some(Mistake::Shape) => tensors[0].shape.reverse(),
         Some(Mistake::DType) => tensors[0].dtype = DType::F32,
@@ -83,11 +91,23 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
         script.extend([Move::Submit(first), Move::Wait(key)]);
     }
     world.rng.shuffle(&mut tensors);
-    let last_look = tensors.first().filter(|_| world.one_in(8)).map(|tensor| Move::Wait(tensor.key()));
-    let late = tensors.split_off(tensors.len() / 2);
-    script.extend(tensors.into_iter().map(Move::Submit));
-    script.push_back(Move::Compute(compute / 2));
-    script.extend(late.into_iter().map(Move::Submit).chain(last_look).chain([Move::Finish]));
+    let last_look = tensors
+        .first()
+        .filter(|_| world.one_in(if is_planned { 100 } else { 8 }))
+        .map(|tensor| Move::Wait(tensor.key()));
+    if is_planned {
+        // Mostly in the plan's order.
+        if !world.one_in(4) {
+            tensors.sort_by_key(Signature::key);
+        }
+        script.extend(tensors.into_iter().flat_map(|tensor| [Move::Compute(compute / 8), Move::Submit(tensor)]));
+    } else {
+        let late = tensors.split_off(tensors.len() / 2);
+        script.extend(tensors.into_iter().map(Move::Submit));
+        script.push_back(Move::Compute(compute / 2));
+        script.extend(late.into_iter().map(Move::Submit));
+    }
+    script.extend(last_look.into_iter().chain([Move::Finish]));
     script
 }
 

@@ -195,8 +195,8 @@ impl Negotiation {
         }
     }
 
-    /// Once all hosts have left the plan, the rounds that some never started are withdrawn. No host can have finished
-    /// any shard of those.
+    /// Once all hosts have left the plan, the rounds that some never started are withdrawn. The hosts discard
+    /// what they have summed of those.
     fn handle_left_plan(&mut self, cx: &mut Context, catalogue: &mut Catalogue, host: HostId, started: u32) {
         self.cancel_plan(cx);
         let Schedule::Cancelled { plan, awaited } = &mut self.schedule else { return };

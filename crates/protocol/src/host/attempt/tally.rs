@@ -5,8 +5,7 @@ use rustc_hash::FxHashMap;
 use crate::catalogue::Listing;
 use crate::tensor::{Key, Signature};
 
-/// No tensor can be here, since an arena starts with its header.
-const NOWHERE: u64 = 0;
+const NOWHERE: u64 = crate::host::Round::NOWHERE;
 
 #[derive(Clone, Debug)]
 pub struct Slot {
