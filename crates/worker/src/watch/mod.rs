@@ -37,8 +37,16 @@ pub struct Watch {
     balance: Balance,
     registered: Vec<Pages>,
     since_vetted: u32,
-    /// While a result is watched: its arrays, and the time that protecting them took.
-    armed: Option<(KeptArrays, Duration)>,
+    armed: Option<Armed>,
+}
+
+/// A result that is watched.
+struct Armed {
+    /// It is here, and not with the guard, while its protection is lifted.
+    paused: Option<Frozen>,
+    _arrays: KeptArrays,
+    /// Of watching it so far.
+    cost: Duration,
 }
 
 /// The thread that hashes a result when the loop is about to write to it.
@@ -65,7 +73,7 @@ impl Watch {
         }
         let stopwatch = Stopwatch::start();
         let arrays = keep().filter(|_| self.protect(step, result).is_some());
-        self.armed = arrays.map(|arrays| (arrays, stopwatch.elapsed()));
+        self.armed = arrays.map(|_arrays| Armed { paused: None, _arrays, cost: stopwatch.elapsed() });
         if self.armed.is_none() {
             self.balance.rest();
         }
@@ -98,32 +106,55 @@ impl Watch {
         self.balance.note_hash(stopwatch.elapsed());
     }
 
-    fn with_result<T>(&self, look: impl FnOnce(&Frozen, &Protection) -> T) -> Option<T> {
+    /// Lifts the protection while the worker is idle, so that `apply` need not wait for that. None of the user's code may run
+    /// before [`Self::resume`] or [`Self::disarm`].
+    pub fn pause(&mut self) {
+        let Some((guard, armed)) = self.guard.as_ref().zip(self.armed.as_mut()) else { return };
+        let stopwatch = Stopwatch::start();
+        // Protecting the pages again would hide that some were discarded.
+        if guard.shared.with_result(Frozen::is_protected) == Some(true) {
+            armed.paused = guard.shared.thaw();
+            armed.cost += stopwatch.elapsed();
+        }
+    }
+
+    pub fn resume(&mut self) {
+        let Some((guard, armed)) = self.guard.as_ref().zip(self.armed.as_mut()) else { return };
+        if let Some(frozen) = armed.paused.take() {
+            let stopwatch = Stopwatch::start();
+            // It fails only if the pages were remapped, and the result is then lost.
+            guard.shared.freeze(frozen).ok();
+            armed.cost += stopwatch.elapsed();
+        }
+    }
+
+    fn with_result<T>(&mut self, look: impl FnOnce(&Frozen, &Protection) -> T) -> Option<T> {
+        self.resume();
         self.guard.as_ref().filter(|_| self.armed.is_some())?.shared.with_result(look)
     }
 
-    /// Whether the state is in the watched arrays, and nothing has been written to them. It makes no system call.
-    pub fn is_unwritten(&self, now: &Flat<'_>) -> bool {
+    /// Whether the state is in the watched arrays, and nothing has been written to them. It doesn't look for lost pages.
+    pub fn is_unwritten(&mut self, now: &Flat<'_>) -> bool {
         self.with_result(|frozen, _| frozen.is_unwritten(now)) == Some(true)
     }
 
     /// Whether the state is sure to be the watched result: it is unwritten, and none of its pages was discarded or remapped.
-    pub fn is_untouched(&self, now: &Flat<'_>) -> bool {
+    pub fn is_untouched(&mut self, now: &Flat<'_>) -> bool {
         self.with_result(|frozen, protection| frozen.is_unwritten(now) && frozen.is_protected(protection)) == Some(true)
     }
 
     /// `None` if no result is watched, or if some of its pages were discarded or remapped before it was hashed.
-    pub fn take(&self) -> Option<Taken> {
+    pub fn take(&mut self) -> Option<Taken> {
         self.with_result(Frozen::take)?
     }
 
     /// The state is about to be changed or dropped.
     pub fn disarm(&mut self) {
-        let Some((_arrays, took_to_arm)) = self.armed.take() else { return };
+        let Some(armed) = self.armed.take() else { return };
         if let Some(guard) = self.guard.as_ref().filter(|guard| guard.is_ours()) {
             let stopwatch = Stopwatch::start();
-            let was_hashed = guard.shared.thaw();
-            self.balance.note_watch(took_to_arm + stopwatch.elapsed(), was_hashed);
+            let was_hashed = armed.paused.is_none() && guard.shared.clear().is_none_or(|it| it.is_taken());
+            self.balance.note_watch(armed.cost + stopwatch.elapsed(), was_hashed);
         }
     }
 }
@@ -144,12 +175,17 @@ impl Shared {
         Ok(())
     }
 
-    /// Returns whether the result was hashed.
-    fn thaw(&self) -> bool {
+    /// Lifts the protection and returns the result, unless that has been hashed.
+    fn thaw(&self) -> Option<Frozen> {
         let mut slot = self.frozen.write().unwrap_or_else(PoisonError::into_inner);
-        let unhashed = slot.take().filter(|frozen| !frozen.is_taken());
-        unhashed.iter().flat_map(|frozen| &frozen.pages).for_each(|pages| self.protection.lift(pages));
-        unhashed.is_none()
+        let frozen = slot.take_if(|frozen| !frozen.is_taken())?;
+        frozen.pages.iter().for_each(|pages| self.protection.lift(pages));
+        Some(frozen)
+    }
+
+    /// The same even if it has.
+    fn clear(&self) -> Option<Frozen> {
+        self.thaw().or_else(|| self.frozen.write().unwrap_or_else(PoisonError::into_inner).take())
     }
 
     fn serve(&self) {

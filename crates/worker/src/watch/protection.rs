@@ -4,23 +4,19 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, FromRawFd, OwnedFd};
-use std::os::unix::fs::FileExt;
 
 use linux_raw_sys::general::{
-    UFFD_API, UFFD_FEATURE_WP_UNPOPULATED, UFFDIO_REGISTER_MODE_WP, USERFAULTFD_IOC, uffdio_api, uffdio_range,
-    uffdio_register, uffdio_writeprotect,
+    PAGE_IS_PRESENT, PAGE_IS_SWAPPED, PAGE_IS_WRITTEN, UFFD_API, UFFD_FEATURE_WP_UNPOPULATED, UFFDIO_REGISTER_MODE_WP,
+    USERFAULTFD_IOC, page_region, pm_scan_arg, uffdio_api, uffdio_range, uffdio_register, uffdio_writeprotect,
 };
 use linux_raw_sys::ioctl::{UFFDIO_API, UFFDIO_REGISTER, UFFDIO_UNREGISTER, UFFDIO_WRITEPROTECT};
 use rustix::mm::UserfaultfdFlags;
-use rustix::param::page_size;
 
 /// The addresses of whole pages.
 pub type Pages = Range<usize>;
 
 const USERFAULTFD_IOC_NEW: u32 = USERFAULTFD_IOC << 8;
-/// In a page's entry of `/proc/self/pagemap`.
-const IS_PROTECTED: u64 = 1 << 57;
-const ENTRIES_AT_ONCE: usize = 1024;
+const PAGEMAP_SCAN: u32 = rustix::ioctl::opcode::read_write::<pm_scan_arg>(b'f', 16);
 
 pub struct Protection {
     faults: OwnedFd,
@@ -28,7 +24,7 @@ pub struct Protection {
 }
 
 impl Protection {
-    /// It needs Linux 6.4, and the right to hold up the kernel's own writes. `UFFD_USER_MODE_ONLY` needs no right, but
+    /// It needs Linux 6.7, and the right to hold up the kernel's own writes. `UFFD_USER_MODE_ONLY` needs no right, but
     /// would make a `read` into the state fail.
     pub fn new() -> io::Result<Self> {
         let flags = UserfaultfdFlags::CLOEXEC | UserfaultfdFlags::NONBLOCK;
@@ -37,39 +33,34 @@ impl Protection {
         let protection = Self { faults, pagemap: File::open("/proc/self/pagemap")? };
         let api = uffdio_api { api: UFFD_API.into(), features: UFFD_FEATURE_WP_UNPOPULATED.into(), ioctls: 0 };
         // SAFETY: that is the request's argument.
-        unsafe { protection.call(UFFDIO_API, api) }?;
+        unsafe { call(&protection.faults, UFFDIO_API, api) }?;
+        protection.first_protected(&(0..0))?;
         Ok(protection)
-    }
-
-    /// # Safety
-    /// `T` must be the type that the request takes.
-    unsafe fn call<T>(&self, request: u32, mut argument: T) -> io::Result<()> {
-        // SAFETY: the kernel reads and writes only the argument.
-        let outcome = unsafe { libc::ioctl(self.faults.as_raw_fd(), request as _, &raw mut argument) };
-        if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
     }
 
     /// Pages must be registered before they are protected. That lasts until they are unmapped.
     pub fn register(&self, pages: &Pages) -> io::Result<()> {
         let argument = uffdio_register { range: range(pages), mode: UFFDIO_REGISTER_MODE_WP.into(), ioctls: 0 };
         // SAFETY: that is the request's argument.
-        unsafe { self.call(UFFDIO_REGISTER, argument) }
+        unsafe { call(&self.faults, UFFDIO_REGISTER, argument) }
     }
 
     pub fn unregister(&self, pages: &Pages) {
         // SAFETY: that is the request's argument. It fails only for pages that have been unmapped.
-        unsafe { self.call(UFFDIO_UNREGISTER, range(pages)) }.ok();
+        unsafe { call(&self.faults, UFFDIO_UNREGISTER, range(pages)) }.ok();
     }
 
     pub fn protect(&self, pages: &Pages) -> io::Result<()> {
         // SAFETY: that is the request's argument.
-        unsafe { self.call(UFFDIO_WRITEPROTECT, uffdio_writeprotect { range: range(pages), mode: 1 }) }
+        unsafe { call(&self.faults, UFFDIO_WRITEPROTECT, uffdio_writeprotect { range: range(pages), mode: 1 }) }
     }
 
     /// This also wakes the threads that wait to write there.
     pub fn lift(&self, pages: &Pages) {
         // SAFETY: that is the request's argument.
-        if unsafe { self.call(UFFDIO_WRITEPROTECT, uffdio_writeprotect { range: range(pages), mode: 0 }) }.is_err() {
+        if unsafe { call(&self.faults, UFFDIO_WRITEPROTECT, uffdio_writeprotect { range: range(pages), mode: 0 }) }
+            .is_err()
+        {
             // Some pages were remapped, and the call has stopped at those.
             self.unregister(pages);
         }
@@ -77,13 +68,30 @@ impl Protection {
 
     /// A page that is discarded or remapped loses its protection, and nobody is told.
     pub fn holds(&self, pages: &Pages) -> bool {
-        let (first, end) = (pages.start / page_size(), pages.end / page_size());
-        let mut entries = [[0; 8]; ENTRIES_AT_ONCE];
-        (first..end).step_by(ENTRIES_AT_ONCE).all(|page| {
-            let entries = &mut entries[..ENTRIES_AT_ONCE.min(end - page)];
-            self.pagemap.read_exact_at(entries.as_flattened_mut(), page as u64 * 8).is_ok()
-                && entries.iter().all(|entry| u64::from_ne_bytes(*entry) & IS_PROTECTED != 0)
-        })
+        self.first_protected(pages).is_ok_and(|protected| protected == *pages)
+    }
+
+    /// The first run of protected pages among these.
+    fn first_protected(&self, pages: &Pages) -> io::Result<Pages> {
+        let mut run = page_region { start: 0, end: 0, categories: 0 };
+        let argument = pm_scan_arg {
+            size: size_of::<pm_scan_arg>() as u64,
+            flags: 0,
+            start: pages.start as u64,
+            end: pages.end as u64,
+            walk_end: 0,
+            vec: (&raw mut run).expose_provenance() as u64,
+            vec_len: 1,
+            max_pages: 0,
+            category_inverted: PAGE_IS_WRITTEN.into(),
+            category_mask: PAGE_IS_WRITTEN.into(),
+            // A protected page that was never touched counts as swapped.
+            category_anyof_mask: (PAGE_IS_PRESENT | PAGE_IS_SWAPPED).into(),
+            return_mask: PAGE_IS_WRITTEN.into(),
+        };
+        // SAFETY: that is the request's argument, and it points to room for one run.
+        unsafe { call(&self.pagemap, PAGEMAP_SCAN, argument) }?;
+        Ok(run.start as usize..run.end as usize)
     }
 
     /// Returns whether a thread has tried to write since the last call. The descriptor is readable when one has.
@@ -96,6 +104,14 @@ impl AsFd for Protection {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.faults.as_fd()
     }
+}
+
+/// # Safety
+/// `T` must be the type that the request takes, and its pointers must be valid.
+unsafe fn call<T>(file: &impl AsRawFd, request: u32, mut argument: T) -> io::Result<()> {
+    // SAFETY: the kernel reads and writes only the argument, and what that points to.
+    let outcome = unsafe { libc::ioctl(file.as_raw_fd(), request as _, &raw mut argument) };
+    if outcome < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }
 
 /// Access to the device grants that right too, also where a container's filter refuses the system call.

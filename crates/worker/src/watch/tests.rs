@@ -89,7 +89,7 @@ fn the_hash_is_the_results_whoever_writes_wherever() {
 
 #[test]
 fn the_same_bytes_in_other_arrays_are_not_the_result() {
-    let Some((memory, watch)) = watched() else { return };
+    let Some((memory, mut watch)) = watched() else { return };
     assert!(!watch.is_unwritten(&Memory::new(libc::MAP_PRIVATE).flat()));
     assert_eq!(watch.take(), memory.hashed_now());
 }
@@ -108,6 +108,7 @@ fn pages_that_are_discarded_or_remapped_give_no_hash() {
                 assert_eq!(libc::madvise(pages, 1 << 16, libc::MADV_DONTNEED), 0);
             }
         }
+        watch.pause();
         assert!(!watch.is_untouched(&memory.flat()));
         // The protection of the other pages must be lifted all the same.
         write(memory.address(PLACES[1]), 2);
@@ -115,6 +116,20 @@ fn pages_that_are_discarded_or_remapped_give_no_hash() {
         let result = memory.hashed_now();
         assert!(memory.is_watched_by(&mut watch));
         write(pages.addr(), 2);
+        assert_eq!(watch.take(), result);
+    }
+}
+
+#[test]
+fn a_watch_that_was_paused_goes_on() {
+    for place in PLACES {
+        let Some((memory, mut watch)) = watched() else { return };
+        let result = memory.hashed_now();
+        watch.pause();
+        assert!(watch.registered.iter().all(|pages| !watch.guard.as_ref().unwrap().shared.protection.holds(pages)));
+        watch.resume();
+        write(memory.address(place), 2);
+        watch.pause();
         assert_eq!(watch.take(), result);
     }
 }
