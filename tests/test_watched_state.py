@@ -1,0 +1,63 @@
+"""A result is write-protected in place of being hashed at once. A program that writes to it must not notice."""
+
+import os
+import sys
+
+import numpy as np
+import pytest
+
+import instep
+from harness import log
+
+ELEMENTS = 4 << 20
+
+
+def is_protected(array):
+    with open("/proc/self/pagemap", "rb") as pages:
+        pages.seek(array[ELEMENTS // 2 :].ctypes.data // os.sysconf("SC_PAGESIZE") * 8)
+        return bool(int.from_bytes(pages.read(8), sys.byteorder) >> 57 & 1)
+
+
+def borrow(way):
+    """Four members. After some steps, the loop has other weights for a while."""
+    state = {"w": np.zeros(ELEMENTS, np.float32)}
+    protected = []
+
+    def apply(update):
+        assert not is_protected(state["w"])
+        state["w"] += 1
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps(until=12):
+            if not step.advance():
+                continue
+            protected.append(is_protected(state["w"]))
+            if step.number % 4:
+                continue
+            kept = state["w"].copy()
+            if way == "in place":
+                state["w"][:] = 0
+            elif way == "system call":
+                with open("/dev/zero", "rb", buffering=0) as zeros:
+                    assert zeros.readinto(state["w"]) > 0
+            else:
+                state["w"] = np.zeros(ELEMENTS, np.float32)
+            assert state["w"][0] == 0
+            state["w"][:] = kept
+            if step.number == 8:
+                log("flushed", is_confirmed=job.flush())
+    log("ended", is_right=bool((state["w"] == 12).all()), was_protected=any(protected))
+
+
+def may_protect():
+    kernel = tuple(int(number) for number in os.uname().release.split("-")[0].split(".")[:2])
+    return kernel >= (6, 7) and os.access("/dev/userfaultfd", os.R_OK)
+
+
+@pytest.mark.parametrize("way", ["in place", "system call", "another array"])
+def test_a_loop_may_borrow_a_state_that_is_watched(cluster, way):
+    host = cluster.host(borrow, 4, {"way": way}, dir=cluster.dir / "job", min_workers=4, restarts=0, patience=60)
+    cluster.finish(host)
+    assert [each.is_confirmed for each in cluster.events("flushed")] == [True] * 4
+    assert [each.is_right for each in cluster.events("ended")] == [True] * 4
+    assert all(each.was_protected for each in cluster.events("ended")) or not may_protect()
