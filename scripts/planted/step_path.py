@@ -31,7 +31,7 @@ STEP_PATH = [
     ),
     scripted(
         "uncovered-result-believed",
-        [Edit("protocol/src/worker/replica.rs", "self.baseline.hash_whole_result(process, step.next())?", "hashes")],
+        [Edit("protocol/src/worker/replica.rs", "self.baseline.secure_rest(process, step.next())?", "None")],
         "a_change_in_that_block_is_refused_however_few_survive",
     ),
     scripted(
