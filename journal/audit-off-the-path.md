@@ -2,7 +2,7 @@
 
 Status: current.
 
-This design was given up, since it [blamed a drift on the loop](bugs/drift-taken-for-a-change.md). Every member now hashes all of each result.
+This design was given up, since it [blamed a drift on the loop](bugs/drift-taken-for-a-change.md). Every member now hashes all of each result, or [watches it](watching-the-state.md).
 
 ## The problem
 After `apply`, each member hashes its share of the state. In 759261fb it then hashed the whole state, if that had at most 32 MiB, or waited until the leader had

@@ -31,8 +31,8 @@ beforehand.
 - A loop that waits for results in the middle of a step gets no plan, since its later tensors depend on the earlier ones.
 
 ## Why a wrong plan is harmless
-A planned round is never empty, and no shard of it can finish on any host without a contribution from every host. So nobody
-has any result of a round that some host never started, and withdrawing it takes nothing back. Rounds are matched by the hash
+A planned round is never empty, and no shard of it can finish on any host without a contribution from every host. A host
+[may contribute before it starts the round](summing-ahead.md), so withdrawing a round discards any results of it. The same tensors give the same bits in a later round. Rounds are matched by the hash
 of each tensor's signature, so a tensor with another shape or type is simply not in the plan.
 
 ## What we had not foreseen

@@ -11,6 +11,7 @@ Who found them was not recorded.
 **Cause.** A survivor that has hashed only its share right after `apply` doesn't know whether the rest was already wrong then. `Audit::find_unseen_change` guessed from the number of veterans.
 
 **Fix.** In every job, each member hashes all of each result before its loop gets it (`Replica::commit` in crates/protocol/src/worker/replica.rs). A survivor then knows which of the two has happened.
+Where it can, it [write-protects the result](../watching-the-state.md), and takes that hash only when it is needed or the loop is about to write.
 
 **Earlier fixes, which are gone.** Both avoided the cost of that hash, and gave a survivor without it the error, since an error is better than a wrong model.
 
@@ -22,7 +23,7 @@ Who found them was not recorded.
 **Why nothing cheaper can do.** Take a byte that the survivor has not read between `apply` and its loop. In A, its `apply` wrote a wrong value there. In B, `apply` was right, and the loop wrote that same value. The others
 hashed the right result and died before they ended the next step. The survivor's memory and every hash are the same in both, but A needs a reload, and in B a reload drops the user's change in silence.
 Any byte may be that byte, so every member would have to read all of them. Loading the state and watching the loop again tells nothing, since a loop may make its change only once.
-Write-protecting the pages would avoid the reading, but it misses what a device writes, makes system calls into the state fail, and can't tell a change from a state that was borrowed and put back. It was not built.
+Write protection puts the reading off, but only in host memory, and only with the right to hold up the kernel's writes.
 
 **Test.** `test_a_change_outside_the_share_of_the_only_survivor_is_an_error_too` and `test_a_change_is_an_error_although_no_survivor_has_hashed_the_whole_result` in `tests/test_changed_state.py`,
 and the case of two survivors in `tests/test_lone_drift.py`, fail without any of these fixes. The case of eight members in that file, and

@@ -17,7 +17,7 @@ pub struct Plan {
     pub rounds: Vec<PlannedRound>,
 }
 
-/// It is never empty, so it can't finish on any host until every host has started it.
+/// It is never empty, so it can't finish on any host until every host has its tensors.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PlannedRound {
     pub keys: Vec<Key>,
