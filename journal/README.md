@@ -82,6 +82,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Exporting in bounded memory](streaming-export.md)
 - [The structure of the coordinator](structure.md)
 - [Summing fast, with bits that ignore timing](summation.md)
+- [Summing each stripe as soon as it is on the host](summing-ahead.md)
 - [How long the tests take](test-time.md)
 - [Tests that ask for no pace](tests-without-a-pace.md)
 - [A host with a thin line](thin-lines.md)
@@ -100,6 +101,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Verifying the store before the last hosts exit](verifying-the-store.md)
 - [Limits that adapt, and their caps](waits-that-feed-themselves.md)
 - [Wake-ups, the last round, and what else a step waits for](wake-ups.md)
+- [Watching the state in place of hashing it](watching-the-state.md)
 - [A weight for each member, without a wait](weights.md)
 - [When a healthy survivor may reload](when-d7-yields.md)
 - [Where the time goes](where-the-time-goes.md)

@@ -183,10 +183,18 @@ impl Scenario {
         let workers: u32 = crews.iter().sum();
         let min_workers = if rng.u32(..4) == 0 { rng.u32(1..=workers) } else { 1 };
         let max_workers = if rng.u32(..6) == 0 { rng.u32(min_workers..=workers) } else { u32::MAX };
-        let computes: &[u64] = if long_faults || huge || is_planned { &[300] } else { &[15, 40, 40, 100, 100, 300] };
+        let computes: &[u64] = if long_faults || huge { &[300] } else { &[15, 40, 40, 100, 100, 300] };
+        // With 300 ms, the rare steps that take ten times as long would keep removing some of a dozen workers.
+        let computes = if is_planned { &[140] } else { computes };
         let compute = if marathon { ms(1) } else { ms(pick(rng, computes)) };
         let overtakes = mix.always_has(Rarity::Overtaking);
-        let storm = ms(if marathon || overtakes || is_planned { 20_000 } else { pick(rng, &[3_000, 6_000, 12_000]) });
+        let storm = ms(if marathon || overtakes {
+            20_000
+        } else if is_planned {
+            12_000
+        } else {
+            pick(rng, &[3_000, 6_000, 12_000])
+        });
         let steps = rng.u64(1..=(storm.as_millis() / (compute.as_millis() + 10)) as u64);
         let global_batch = (rng.u32(..3) == 0).then(|| rng.u64(1..=12));
         let ending = if mix.always_has(Rarity::Ending) { 1 } else { rng.u32(..8) };
