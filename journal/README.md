@@ -35,11 +35,13 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Fuzzing, hostile tests and the soak](fuzzing.md)
 - [The last gaps in the checks of a program](gaps-in-the-checks.md)
 - [Workers that keep giving a step up, and what `timeout` counts](giving-a-step-up.md)
+- [The step on a GPU](gpu-step.md)
 - [A grid of stable slots](grid.md)
 - [Proving the token, and TLS without certificates](handshake.md)
 - [Herds: many hosts that need the state at once](herds.md)
 - [Histories that no design can tell apart](indistinguishable-histories.md)
 - [Joiners from the members' memory](joiners-from-memory.md)
+- [No worker drops what may be the only copy](keeping-the-only-copy.md)
 - [Keeping exactly every Nth step](kept-steps.md)
 - [Lanes: the all-reduce of large steps](lanes.md)
 - [Steps of a gigabyte](large-steps.md)
@@ -57,6 +59,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [One map of the pieces, and one list of the wanted ones](one-view-of-the-pieces.md)
 - [Whom to wait for](patience.md)
 - [Measuring the peers fairly](peers.md)
+- [Shared memory that a GPU has pinned](pinned-memory.md)
 - [The Python front](python-front.md)
 - [The quorum rule for a job without a store](quorum-rule.md)
 - [The real size on two hosts](real-size.md)

@@ -17,6 +17,7 @@ So a shard can now be finished in a round that is then withdrawn, which the plan
 | The host's digest | It is kept for each round, and a withdrawn round's is dropped. |
 | Shards are looked up by their number in the step, which a later round takes over | The host discards a withdrawn round's buffers, and a lane its half-written shard. |
 | A listener would keep such a shard, and could copy it to its disk in place of the right one | An attempt with listeners sums nothing ahead. |
+| A worker on an accelerator uploads a finished round | It is shown a round only once all before it have finished too. Every host has then started it. |
 | A sender forgets a result once it has finished a window of later shards | Withdrawn shards don't count for that. |
 | A chunk is overdue, and a peer awaited, from the start of its shard | They are only once the round has all of its tensors here. Otherwise each backward pass would look like a stalled link. |
 

@@ -38,7 +38,7 @@ The figures are from a quiet AMD EPYC with 32 cores, one run each. The time mark
 | Watch, and lift the protection just before `apply` | 321.2, 321.3; in a second sitting 323.3 | 5.5, 6.4; 6.0 | The lifting takes 0.11 ms, and 16 workers queue for each core. |
 | **Watch, and lift it while waiting** | 320.4, 320.6 in the second sitting | 3.3, 3.1 | Chosen. |
 | Let `apply`'s first write lift it | | | A prototype gained as much, but only because the stand-in counts that time as compute. |
-| A quicker hash | | | Not run in the job. The hash reads 4.2 GB/s there, against 14.5 alone, so it waits for memory. [The new one](hash.md) gains 15% at best on this processor, which is 0.45 of the 3.7 ms. |
+| A quicker hash | | | Not run in the job. The hash reads 4.2 GB/s there, against 14.5 alone, so it waits for memory. A port that reads ahead gains 15% at best on this processor, which is 0.45 of the 3.7 ms. |
 | Hash behind the loop, on another thread | | | It costs the same processor time, which is what the main job lacks. |
 
 In medium.toml the watch alone took the median step from 393.5 to 380.0 ms.

@@ -86,8 +86,8 @@ impl Exchange {
 
     fn sum_or_wait(&mut self, place: Place) {
         let Round { layout, stripes, absent, .. } = &self.rounds[place.0 as usize];
-        let mut spans = layout.iter().flat_map(|layout| layout.spans(stripes[place.1 as usize].range.clone()));
-        if !absent.is_empty() && spans.any(|(tensor, _)| absent.binary_search(&tensor).is_ok()) {
+        let range = &stripes[place.1 as usize].range;
+        if layout.as_ref().is_some_and(|layout| absent.iter().any(|tensor| layout.is_in(*tensor, range))) {
             self.waiting.push(place);
         } else {
             self.shards[&place].start(&mut self.actions);
