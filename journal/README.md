@@ -108,6 +108,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A weight for each member, without a wait](weights.md)
 - [When a healthy survivor may reload](when-d7-yields.md)
 - [Where the time goes](where-the-time-goes.md)
+- [A wide step on noisy machines](wide-step.md)
 - [The window outlives its leader](window.md)
 
 ## Reviews and records
