@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use instep_check::digest::{Digest, ROW_BYTES, Row, Rows, mix};
 use instep_check::history::{Applied, Record, micros};
 use instep_check::recipe::Model;
-use instep_worker::{Array, Image, Replica, Tensor, Update};
+use instep_worker::{Array, Image, KeptArrays, Replica, Tensor, Update};
 use instep_workload::{TensorSpec, Workload};
 use memmap2::{Advice, MmapMut};
 use multiversion::multiversion;
@@ -156,6 +156,11 @@ impl Replica for State {
             sharing: "",
             arrays: vec![array("head", self.head.as_flattened()), array("body", &self.body)],
         }
+    }
+
+    fn keep_arrays(&self) -> Option<KeptArrays> {
+        // They never move.
+        Some(Box::new(()))
     }
 
     fn restore(&mut self, image: &Image<'_>) -> Result<(), Failure> {
