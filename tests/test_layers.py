@@ -96,6 +96,7 @@ PYTHON_LAYERS = [
     ["_checks"],
     ["_sampling"],
     ["/"],
+    ["torch/_adamw"],
     ["torch/_program"],
     ["torch/_devices"],
     ["torch/_sampling"],

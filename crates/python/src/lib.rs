@@ -12,6 +12,7 @@ mod hooks;
 mod job;
 mod memory;
 mod mirror;
+mod optimizer;
 mod prefetch;
 mod receipt;
 mod replica;
@@ -66,6 +67,10 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(flatten::image_of, module)?)?;
     module.add_function(wrap_pyfunction!(memory::addresses_of, module)?)?;
     module.add_function(wrap_pyfunction!(memory::checksums, module)?)?;
+    module.add_function(wrap_pyfunction!(optimizer::table_of, module)?)?;
+    module.add_function(wrap_pyfunction!(optimizer::adamw_step, module)?)?;
+    module.add_function(wrap_pyfunction!(optimizer::scale_tensors, module)?)?;
+    module.add_function(wrap_pyfunction!(optimizer::sums_of_squares, module)?)?;
     module.add_function(wrap_pyfunction!(tensor::know_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::hash_of_layouts, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::versions_of, module)?)?;

@@ -124,7 +124,9 @@ class Encoder:
             return ["array", path]
         # PyTorch keeps counts without an axis in host memory.
         is_with_model = not value.is_cpu or (self._is_on_cpu and value.dim() > 0)
-        if form := self._known.loaded_forms.get(path):
+        if (is_beside := self._known.devices.is_beside_its_parameter(path)) is not None:
+            is_with_model = is_beside
+        elif form := self._known.loaded_forms.get(path):
             is_with_model = form.is_with_model
         # The library ignores the stride of an axis of length one, and fused kernels don't.
         strides = value.stride() if 1 in value.shape and value.layout == torch.strided else None

@@ -2,6 +2,7 @@
 
 Workers have different accelerators, and a job may move to other machines. So a place is saved as the number of the
 first parameter on that device, or as the host. A job that has only run on CPUs, or under 0.2.0, has saved none.
+Nor is one saved for the state of `instep.torch.AdamW`, so that a step gives the same state on a CPU and on a GPU.
 """
 
 import json
@@ -13,6 +14,7 @@ import torch
 
 from ..._arrays.tensors import Array
 from ..._step import Step
+from .._program.optimizers import are_portable
 from .._program.trees import leaves
 from .._program.wire import DEVICES
 
@@ -29,12 +31,24 @@ class Devices:
         groups = [group for optimizer in optimizers for group in optimizer.param_groups]
         fused = {id(it) for group in groups if group.get("fused") or group.get("capturable") for it in group["params"]}
         self._has_counts_beside = [id(parameter) in fused for parameter in parameters]
+        self._is_portable = are_portable(optimizers)
         self._places: dict[str, int] = {}
         self._saved = b""
 
+    def is_beside_its_parameter(self, path: str) -> bool | None:
+        """For an entry of `instep.torch.AdamW`'s state, which has its place by rule. `None` for any other tensor."""
+        owner, _, rest = path.partition("/state/")
+        if not (self._is_portable and owner.startswith("optimizer") and rest):
+            return None
+        return not rest.endswith("/step")
+
     def submit(self, step: Step) -> None:
-        if self._accelerators:
-            step.submit(DEVICES, np.zeros(1, np.int32), "max")
+        """The step has `_HOST` if no member has an accelerator. Only a portable job may have both kinds of member."""
+        if self._accelerators or self._is_portable:
+            step.submit(DEVICES, np.full(1, 0 if self._accelerators else _HOST, np.int32), "max")
+
+    def are_recorded_in(self, update: Mapping[str, Array]) -> bool:
+        return DEVICES in update and update[DEVICES].item() != _HOST
 
     def record(self, parts: Mapping[str, object], attributes: Mapping[str, object]) -> None:
         """Called after a step, with the results of `state_dict` and the arrays that are saved as attributes.
@@ -42,7 +56,7 @@ class Devices:
         A part's tensor keeps its first place, since `load_state_dict` may move it on the workers that have loaded.
         """
         places = {name: self._places.get(name, place) for name, place in self._places_in(parts).items()}
-        places |= self._places_in(attributes)
+        places |= self._places_in({at: it for at, it in attributes.items() if self.is_beside_its_parameter(at) is None})
         if places != self._places:
             self._places, self._saved = places, json.dumps(places, sort_keys=True).encode()
 

@@ -9,6 +9,7 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
 from ..._errors import StateMismatch, UnsupportedType, UsageError
+from .._adamw.optimizer import AdamW
 
 
 def parameters_of(optimizer: torch.optim.Optimizer) -> list[torch.nn.Parameter]:
@@ -33,7 +34,13 @@ def layers_of(optimizers: Sequence[torch.optim.Optimizer]) -> list[torch.optim.O
 
 
 def is_stock(optimizer_or_scheduler: object) -> bool:
-    return type(optimizer_or_scheduler).__module__.startswith("torch.optim.")
+    kind = type(optimizer_or_scheduler)
+    return kind is AdamW or kind.__module__.startswith("torch.optim.")
+
+
+def are_portable(layers: Sequence[torch.optim.Optimizer]) -> bool:
+    """Whether all give the same bits on every machine."""
+    return bool(layers) and all(isinstance(layer, AdamW) for layer in layers)
 
 
 def optimized(model: torch.nn.Module, optimizers: Sequence[torch.optim.Optimizer]) -> dict[str, torch.nn.Parameter]:

@@ -12,15 +12,19 @@ from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any, NamedTuple
 
+import numpy as np
 import torch
 
 from ..._errors import StateMismatch, UsageError
 from ..._native import note_wrong_arguments
+from .._adamw.norm import clip_exactly
+from .._adamw.optimizer import AdamW
 
 ADVICE = (
     "Give every worker the same PyTorch build and the same kernels. On a fleet of mixed CPUs, start the job with "
     "ATEN_CPU_CAPABILITY=avx2 and MKL_CBWR=COMPATIBLE on every host. If it has both Intel and AMD, the job must also "
-    "begin with a stock optimizer that has fused=True, and without hooks or on_apply"
+    "begin with a stock optimizer that has fused=True, and without hooks or on_apply. A job that begins with "
+    "instep.torch.AdamW needs none of this"
 )
 COMPILED_HINT = (
     "hint: an earlier version took this step. If the program has used torch.compile on the optimizer or in on_apply, "
@@ -32,6 +36,7 @@ _SWITCHES = ("ATEN_CPU_CAPABILITY", "MKL_CBWR", "MKL_ENABLE_INSTRUCTIONS")
 # are all alike. The gain was not measured. See journal/torch-adapter.md.
 _OVERRIDE = "INSTEP_TORCH_ANY_KERNELS"
 _FUSED_PROBE = "fused probe"
+_PORTABLE_PROBE = "portable probe"
 
 
 class _Setting(NamedTuple):
@@ -63,12 +68,16 @@ def _settings() -> dict[str, _Setting]:
 class Arithmetic:
     """How the job's first worker rounds. It is part of the state, so every joiner receives it."""
 
-    def __init__(self, device: torch.device, *, is_only_fused: bool = False) -> None:
-        """A step that `is_only_fused` calls nothing of MKL, whose square root differs between Intel and AMD."""
+    def __init__(self, device: torch.device, *, is_only_fused: bool = False, is_portable: bool = False) -> None:
+        """A step that `is_only_fused` calls nothing of MKL, whose square root differs between Intel and AMD.
+
+        One that `is_portable` has only `instep.torch.AdamW`, which should give the same probe on every device.
+        """
         self._device = device
         self._settings = _settings()
         self._ours = {name: setting.read() for name, setting in self._settings.items()}
-        self._ours |= {"seed": str(torch.initial_seed()), "probe": _probe(device), "setup": _setup(device)}
+        probe = {_PORTABLE_PROBE: _portable_probe(device)} if is_portable else {"probe": _probe(device)}
+        self._ours |= {"seed": str(torch.initial_seed()), **probe, "setup": _setup(device)}
         if is_only_fused and device.type == "cpu":
             self._ours[_FUSED_PROBE] = _probe(device, fused=True)
         self._jobs: dict[str, Any] = self._ours
@@ -77,7 +86,14 @@ class Arithmetic:
         return dict(self._jobs)
 
     def load_state_dict(self, state: dict[str, Any]) -> None:
-        probe = _FUSED_PROBE if _FUSED_PROBE in state and _FUSED_PROBE in self._ours else "probe"
+        probe = next((it for it in (_PORTABLE_PROBE, _FUSED_PROBE, "probe") if it in state and it in self._ours), None)
+        if probe is None:
+            note_wrong_arguments()
+            raise StateMismatch(
+                f"{'the job' if _PORTABLE_PROBE in state else 'this worker'} has only instep.torch.AdamW, and "
+                f"{'this worker' if _PORTABLE_PROBE in state else 'the job'} has another optimizer, which rounds "
+                "otherwise\nhint: keep the job's. To change it, begin a new job from a checkpoint, with start_step="
+            )
         if state[probe] != self._ours[probe] and os.environ.get(_OVERRIDE) != "1":
             raise StateMismatch(
                 f"this worker's optimizer would round differently from the job's: it runs {self._ours['setup']}, "
@@ -129,6 +145,19 @@ def generators_of(device: torch.device) -> list[torch.Generator]:
         return [torch.default_generator]
     on_devices = getattr(getattr(torch, device.type, None), "default_generators", ())
     return [torch.default_generator, *(each for each in on_devices if each.device == device)]
+
+
+def _portable_probe(device: torch.device) -> str:
+    """Like `_probe`, with inputs that no device has computed. Some squares are subnormal, and no `eps` hides that."""
+    numbers = np.arange(2015) * 7919 % 2003 - 1001
+    values = np.ldexp(numbers / 977, numbers % 3 * -31).astype(np.float32)
+    weight = torch.nn.Parameter(torch.tensor(values, device=device))
+    optimizer = AdamW([weight], lr=0.1, eps=1e-30)
+    for shift in range(1, 4):
+        weight.grad = torch.tensor(np.roll(values, shift), device=device)
+        clip_exactly([weight.grad], 1.0)
+        optimizer.step()
+    return hashlib.blake2b(weight.numpy(force=True).tobytes(), digest_size=8).hexdigest()
 
 
 def _probe(device: torch.device, fused: bool | None = None) -> str:

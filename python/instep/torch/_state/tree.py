@@ -26,7 +26,7 @@ from .._attributes import Objects, Saved
 from .._devices.placement import Devices
 from .._format_4 import Format4
 from .._program.trees import leaves, with_copied_containers
-from .._program.wire import AMENDMENT, DEVICES
+from .._program.wire import AMENDMENT
 from . import amendments
 from .adoption import Adoption
 from .amendments import Amendment
@@ -248,7 +248,7 @@ class State:
 
     def end_apply(self, update: Update) -> None:
         self.objects.end_step()
-        if DEVICES in update:
+        if self.devices.are_recorded_in(update):
             parts = {name: part.state_dict() for name, part in self.jobs_extras().items()}
             of_modules = {name: it for name, it in self._buffers.model_state().items() if name.endswith("_extra_state")}
             self.devices.record(parts | {_MODEL: of_modules}, self.objects.save().arrays)

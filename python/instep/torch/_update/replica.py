@@ -23,7 +23,7 @@ from .._devices import device_state
 from .._devices.placement import Devices
 from .._devices.transfers import Sender
 from .._format_4 import Format4, Program
-from .._program.optimizers import Order, is_stock
+from .._program.optimizers import Order, are_portable, is_stock
 from .._program.schedulers import check_all_are_saved, is_scheduler, step_scheduler
 from .._program.trees import by_name
 from .._program.wire import HOLDS_SCHEDULE, LEFT, LOCAL_STEPS, LOOP, UNCOMPILED, USED
@@ -70,7 +70,9 @@ class Training(Trained):
         self.sender = Sender()
         self.sampling = Sampling()
         is_fused = all(group.get("fused") for optimizer in optimizers for group in optimizer.param_groups)
-        self._arithmetic = Arithmetic(self._device, is_only_fused=is_fused and not program.runs_own_code())
+        self._arithmetic = Arithmetic(
+            self._device, is_only_fused=is_fused and not program.runs_own_code(), is_portable=are_portable(self._layers)
+        )
         self._apply_uncompiled = uncompiled(Training._apply)
         self.may_have_compiled = False
         """Whether the last step was an earlier release's, which ran whatever the program had compiled."""

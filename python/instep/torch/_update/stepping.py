@@ -9,6 +9,9 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from ..._errors import UsageError
+from .._adamw.norm import clip_exactly
+from .._adamw.optimizer import AdamW
+from .._program.optimizers import layers_of
 from .results import are_finite, clip
 
 
@@ -42,4 +45,7 @@ def unscale_and_clip(
         for optimizer in optimizers:
             scaler.unscale_(optimizer)
         is_finite = is_finite and (not scaler.is_enabled() or are_finite(gradients))
-    return not is_finite, None if largest_norm is None else clip(gradients, largest_norm)
+    if largest_norm is None:
+        return not is_finite, None
+    is_exact = any(isinstance(layer, AdamW) for layer in layers_of(optimizers))
+    return not is_finite, (clip_exactly if is_exact else clip)(gradients, largest_norm)

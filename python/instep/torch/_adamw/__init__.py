@@ -1,0 +1,1 @@
+"""An optimizer and a clip that give the same bits on every processor and GPU. See journal/portable-adamw.md."""
