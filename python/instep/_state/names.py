@@ -41,7 +41,7 @@ def find_named(name: Name) -> Any:
 
 
 def _follow(name: Name) -> Any:
-    value: Any = sys.modules.get(_LOADED_FROM.get(name[0], name[0]))
+    value: Any = sys.modules.get(_LOADED_FROM.get(name[0]) or name[0])
     for key in name[1:]:
         value = value.get(key) if type(value) is dict else getattr(value, key, None)
     return value

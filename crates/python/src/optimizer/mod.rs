@@ -20,7 +20,7 @@ use crate::tensor::Tensor;
 
 /// A thread takes so many elements at a time.
 const PIECE: usize = 1 << 16;
-/// Starting a thread takes about as long as a tenth of so many elements.
+/// With fewer elements for each, a further thread isn't worth its start.
 const LEAST_FOR_A_THREAD: usize = 1 << 18;
 
 /// Shares the rows' elements out among threads. Returns what each thread has made of its own `T`.
@@ -60,7 +60,7 @@ fn in_pieces<const N: usize, T: Default + Send>(
     }))
 }
 
-/// The table of these columns of tensors, row by row, in a tenth of the time that Python takes for it.
+/// The table of these columns of tensors, row by row. In Python it would take longer than a small model's step.
 ///
 /// `None` unless all are plain, dense and on one device, each column has one type, and each row has one shape.
 #[pyfunction]

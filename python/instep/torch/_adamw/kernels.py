@@ -16,9 +16,8 @@ from ..._errors import UnsupportedType, UsageError
 from . import bins, native_kernels, plain
 
 Columns = Sequence[Sequence[torch.Tensor]]
-"""Lists of equal length. The tensors at one index are a row: they have one shape, and their elements belong together."""
+"""Lists of equal length. The tensors at one index are a row, of one shape, whose elements belong together."""
 _TYPES = torch.float32, torch.bfloat16, torch.float16, torch.float64
-_PLAIN_CLASSES = torch.Tensor, torch.nn.Parameter
 _SUBNORMAL = math.ulp(0.0)
 
 
@@ -68,12 +67,17 @@ def _sort(columns: Columns, copies: list[tuple[torch.Tensor, torch.Tensor]]) -> 
             row = tuple(view.contiguous() for view in views)
             copies += [(view, copy) for view, copy in zip(views, row, strict=True) if copy is not view]
         if first.numel():
-            has_addresses = all(type(each) in _PLAIN_CLASSES and each.data_ptr() for each in row)
+            has_addresses = all(map(_has_address, row))
             found[(has_addresses, first.device, *[each.dtype for each in row])].append(row)
     return [
         _Batch(list(zip(*rows, strict=True)), _table_of(rows) if has_addresses else None)
         for (has_addresses, *_), rows in found.items()
     ]
+
+
+def _has_address(tensor: torch.Tensor) -> bool:
+    """A subclass with its own operations may keep its elements anywhere."""
+    return type(tensor).__torch_dispatch__ is torch.Tensor.__torch_dispatch__ and bool(tensor.data_ptr())
 
 
 def _table_of(rows: Columns) -> Any:
