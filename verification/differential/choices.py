@@ -16,7 +16,7 @@ _LOOPS = _COMMON | {
     "event": _COMMON["event"] + " new_sizes",
     "sizes": "global_batch batch micro_batch",
     "model": "plain tied checkpointing compiled",
-    "optimizer": "sgd momentum adamw tensor_rate two handwritten",
+    "optimizer": "sgd momentum adamw portable tensor_rate two handwritten",
     "schedule": "no cosine one_cycle warmup",
     "scaler": "no yes",
     "weight": "no tokens",
@@ -33,7 +33,7 @@ _TRAINERS = _COMMON | {
     "sizes": "accumulated split ranks",
     "last_batch": "whole short",
     "loss": "mean class_weights ignored_labels sum",
-    "optimizer": "momentum adamw",
+    "optimizer": "momentum adamw portable",
     "data": "shuffled unshuffled own_generator set_epoch shards parquet",
     "items": "fixed by_epoch augmented",
     "evaluation": "no epoch steps",
@@ -66,8 +66,8 @@ _EXCLUSIONS = [
     # Somebody must be left to go on.
     Exclusion("loop diloco trainer lightning", {"workers": "1", "event": "loss pause"}),
     # The manual does not say whether local steps that are dropped leave a trace in the inner optimizer's moments.
-    Exclusion("diloco", {"optimizer": "momentum adamw handwritten", "event": "kill loss pause"}),
-    Exclusion("diloco", {"optimizer": "momentum adamw handwritten", "evaluation": "aside"}),
+    Exclusion("diloco", {"optimizer": "momentum adamw portable handwritten", "event": "kill loss pause"}),
+    Exclusion("diloco", {"optimizer": "momentum adamw portable handwritten", "evaluation": "aside"}),
     # These need a metric, also without instep.
     Exclusion("trainer lightning", {"evaluation": "no", "checkpoints": "best"}),
     Exclusion("trainer lightning", {"evaluation": "no", "callback": "early_stopping"}),

@@ -68,7 +68,7 @@ def _compile_steps(recipe: Recipe, outer: Any) -> None:
     """An inner optimizer does run compiled. Two kinds give other numbers then, also without instep."""
     for optimizer in [outer] if outer else recipe.optimizers:
         compile_step(optimizer)
-    if outer and recipe.case["optimizer"] not in ("adamw", "handwritten"):
+    if outer and recipe.case["optimizer"] not in ("adamw", "portable", "handwritten"):
         for optimizer in recipe.optimizers:
             compile_step(optimizer, may_run=True)
 

@@ -7,6 +7,8 @@ import torch
 from torch.optim import SGD, AdamW, Optimizer, lr_scheduler
 from torch.utils.checkpoint import checkpoint
 
+import instep.torch
+
 from .case import STEPS, Case
 from .data import HELD_OUT, INPUTS, TARGETS, TOKENS
 
@@ -72,9 +74,9 @@ def _optimizers(kind: str, parameters: list[Any], rate: float) -> list[Any]:
             return [SGD(parameters, rate, weight_decay=0.01)]
         case "momentum":
             return [SGD(parameters, rate, momentum=0.8)]
-        case "adamw":
+        case "adamw" | "portable":
             groups: list[dict[str, Any]] = [{"params": parameters[:2]}, {"params": parameters[2:], "weight_decay": 0.0}]
-            return [AdamW(groups, rate)]
+            return [(AdamW if kind == "adamw" else instep.torch.AdamW)(groups, rate)]
         case "tensor_rate":
             return [SGD(parameters, torch.tensor(rate, dtype=torch.float64))]
         case "two":

@@ -10,6 +10,7 @@ import numpy as np
 import torch
 from torch.utils.data import Dataset, DistributedSampler, Sampler, SequentialSampler
 
+import instep.torch
 from harness import log
 
 from .case import NEW_RATE, STEPS, STEPS_IN_EPOCH, Case
@@ -43,8 +44,10 @@ class Script:
             self.launch.reach(step, is_after=is_after, is_writer=is_writer)
 
     def optimizer(self, parameters: Iterable[torch.Tensor]) -> torch.optim.Optimizer:
-        is_adamw = self.case["optimizer"] == "adamw"
+        is_adamw = self.case["optimizer"] != "momentum"
         kind: Any = torch.optim.AdamW if is_adamw else torch.optim.SGD
+        if self.launch and self.case["optimizer"] == "portable":
+            kind = instep.torch.AdamW
         if self.launch and self.case.has("compiled_step"):
             kind = with_compiled_step(kind)
         optimizer: torch.optim.Optimizer = kind(parameters, self.rate, **({} if is_adamw else {"momentum": 0.9}))
