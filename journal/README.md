@@ -56,6 +56,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [One map of the pieces, and one list of the wanted ones](one-view-of-the-pieces.md)
 - [Whom to wait for](patience.md)
 - [Measuring the peers fairly](peers.md)
+- [An AdamW with the same bits on every machine](portable-adamw.md)
 - [The Python front](python-front.md)
 - [The quorum rule for a job without a store](quorum-rule.md)
 - [The real size on two hosts](real-size.md)
