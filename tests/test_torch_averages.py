@@ -20,6 +20,7 @@ from torch.optim import swa_utils
 import instep
 import instep.torch
 from in_process import run_here
+from instep.torch._checks import unsaved_averages
 
 STEPS = 8
 
@@ -479,3 +480,41 @@ def test_a_copy_of_a_deep_model_is_not_refused(keep):
     model = deep()
     _, update = keep(model)
     run(model, torch.optim.AdamW(model.parameters()), lambda _: update(), 40)
+
+
+def test_the_first_searches_sort_the_tensors_out_only_when_one_is_new(monkeypatch):
+    """Every member waits for a joiner's."""
+    model, steps, sorted_in = deep(), [0], []
+    copies, stock_listing = [copy.deepcopy(model)], unsaved_averages.Averages._trained
+
+    def before(number):
+        steps.append(number)
+        copies.extend(copy.deepcopy(model) for _ in range(number == 9))
+
+    def trained(*arguments):
+        sorted_in.append(steps[-1])
+        return stock_listing(*arguments)
+
+    gc.collect()
+    monkeypatch.setattr(unsaved_averages.Averages, "_trained", trained)
+    gc.disable()
+    try:
+        run(model, torch.optim.AdamW(model.parameters()), before, 16)
+    finally:
+        gc.enable()
+    assert [step for step in sorted_in if step > 2] == [9]
+
+
+def test_an_old_tensor_that_gets_memory_for_an_average_is_found_in_the_first_steps():
+    model = deep()
+    weight = model[4][1].weight
+    average = weight.data
+
+    def before(number):
+        if number == 6:
+            average.data = average.clone()
+        if number > 6:
+            average.lerp_(weight.detach(), 0.01)
+
+    with pytest.raises(instep.UsageError, match=r"an average of 4\.1\.weight"):
+        run(model, torch.optim.AdamW(model.parameters()), before, 16)

@@ -31,3 +31,23 @@ Frozen garbage would never be freed, so a callback unfreezes everything just bef
 | a calm step, s | 0.324, 0.324, 0.325 | 0.320, 0.323, 0.336 |
 | a step under churn, s | 0.492, 0.487, 0.505 | 0.331, 0.332, 0.334 |
 | share of the calm pace | 0.66, 0.67, 0.64 | 0.97, 0.97, 1.00 |
+
+## It came back with the survey of all parameters
+A later profile found 100 to 124 ms in each of a joiner's first 16 steps, on a loaded machine, and a goodput of 0.76 where 0.80 was possible. The listing was no longer the cost. Sorting its tensors into trained, saved and others was, once for each watched parameter and again for the survey.
+
+| option | verdict |
+| --- | --- |
+| A joiner skips its searches while older members are left. | Those no longer survey, so an average of a small part that began late would never be found. |
+| Search while the step waits for its verdict. | The step's gradients are alive then, and a joiner is often the last to vote. Not built. |
+| **Sort once for all parameters, and only if the tensors' memory has changed.** | Chosen. Every step still lists and samples, so each average is refused in the same step as before. |
+
+These are medians of processor time in steps 2 to 16, in ms, on a busy machine. The first model has 400 parameters and a spare tensor for each, like the stand-in. The second is a Llama with 291.
+
+| each added to the rows above | first | second |
+| --- | --- | --- |
+| before | 37 to 41 | 18 to 34 |
+| One sorting by identity and shape, for all | 23 | 11 |
+| No sorting while a native hash of all addresses and shapes stays the same, and the listing is grouped natively | 9.3 to 9.6 | 11 to 12 |
+| The check for CUDA graphs gives its copies a shape that no parameter has | not measured | 4.9 to 5.7 |
+
+The third row did nothing for the Llama, because instep itself made three tensors of a norm's shape in each step. A program that does so keeps the second row's cost. The rest is the listing (3 ms), the walk for NumPy arrays (2 ms), and the first model's samples (4 ms). No fleet's goodput was measured again.

@@ -9,6 +9,7 @@ mod evaluation;
 mod flatten;
 mod floats;
 mod guarded;
+mod heap;
 mod hooks;
 mod job;
 mod memory;
@@ -66,6 +67,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(note_wrong_arguments, module)?)?;
     module.add_function(wrap_pyfunction!(note_loop_left, module)?)?;
     module.add_function(wrap_pyfunction!(flatten::image_of, module)?)?;
+    module.add_function(wrap_pyfunction!(heap::group_by_class, module)?)?;
     module.add_function(wrap_pyfunction!(memory::addresses_of, module)?)?;
     module.add_function(wrap_pyfunction!(memory::checksums, module)?)?;
     module.add_function(wrap_pyfunction!(optimizer::table_of, module)?)?;

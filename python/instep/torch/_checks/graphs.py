@@ -46,5 +46,8 @@ class DroppedGradients:
 
 
 def _first_elements(tensor: torch.Tensor) -> torch.Tensor:
-    """A view would keep the tensor itself alive, which the search for averages would then follow."""
-    return tensor.as_strided([min(tensor.numel(), _COMPARED_ELEMENTS)], [1]).data
+    """A view would keep the tensor itself alive, which the search for averages would then follow.
+
+    With a parameter's shape, it would make that search begin again in every step. So it gets six axes.
+    """
+    return tensor.as_strided([min(tensor.numel(), _COMPARED_ELEMENTS), 1, 1, 1, 1, 1], [1] * 6).data

@@ -10,10 +10,11 @@ An average that `apply` updates is left to `instep._checks.outside`, which knows
 
 import contextlib
 import weakref
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from functools import cache
-from itertools import product, takewhile
+from itertools import chain, compress, product, takewhile
+from operator import not_
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -25,7 +26,6 @@ from ..._arrays.view import local_part
 from ..._errors import changed_state
 from .._program.optimizers import parameters_of
 from .._program.search import PLAIN_TENSORS, Found, Reference, Search
-from .._program.trees import leaves
 from .is_average import has_moved_to, is_averaging, may_any_be_averaging
 
 _SAMPLED_ELEMENTS = 64
@@ -53,6 +53,9 @@ _MOST_SURVEYED = 8
 """So many tensors for each parameter. Any more of its shape are taken for the records of a data set."""
 
 _Candidate = torch.Tensor | Array
+_ByShape = Mapping[tuple[int, ...], list[Any]]
+_ARRAYS = frozenset(map(id, [np.ndarray, *PLAIN_TENSORS]))
+"""By address, since a class need not be hashable."""
 
 
 class _Watched(NamedTuple):
@@ -72,9 +75,15 @@ class _Watched(NamedTuple):
 class _Listings(NamedTuple):
     """What the parameters share after one step. Each is worked out at most once, and only if it is needed."""
 
-    found: Callable[[], Found]
+    version: Callable[[], object]
+    """It stays equal while the tensors and arrays of the parameters' shapes have the same memory.
+
+    A search then finds the same, unless a tensor that it has found was freed, and another has taken its memory.
+    """
+    others: Callable[[], _ByShape]
+    """The usable tensors that are neither a parameter nor an optimizer's. Most programs have few or none."""
     arrays: Callable[[], list[tuple[Array, Reference]]]
-    trained: Callable[[], list[object]]
+    trained: Callable[[], _ByShape]
     state: Callable[[], list[object]]
 
 
@@ -134,26 +143,23 @@ class Averages:
 
     def _listings(self) -> _Listings:
         found = cache(self.search.find)
+        trained = cache(lambda: self._trained(found()))
+        arrays = cache(lambda: self.search.numpy_arrays(found()))
         return _Listings(
-            found,
-            arrays=cache(lambda: self.search.numpy_arrays(found())),
-            trained=cache(lambda: self._trained(found())),
-            state=cache(lambda: [local_part(leaf) for _, leaf in leaves("", self._read_state())]),
+            version=cache(lambda: _version_of(found().tensors, [array for array, _ in arrays()])),
+            others=cache(lambda: _by_shape(list(filter(_is_usable, _without(found().tensors, trained()))))),
+            arrays=arrays,
+            trained=cache(lambda: {at: it for at, it in _by_shape(trained()).items() if at in self._shapes}),
+            state=cache(lambda: _arrays_in([self._read_state()])),
         )
 
-    def _trained(self, found: Found) -> list[object]:
+    def _trained(self, found: Found) -> list[Any]:
         """The parameters and the state of every optimizer in the process."""
         trained: list[object] = list(self._everything)
         for optimizer in found.optimizers:
             if vars(optimizer).keys() >= {"param_groups", "state"}:
                 trained += [*parameters_of(optimizer), *optimizer.state.values()]
-        for each in trained:
-            if isinstance(each, dict | list | tuple):
-                trained += each.values() if isinstance(each, dict) else each
-        arrays: list[Any] = [
-            it for it in map(local_part, trained) if type(it) is np.ndarray or type(it) in PLAIN_TENSORS
-        ]
-        return [each for each in arrays if each.shape in self._shapes]
+        return [each for each in _arrays_in(trained) if id(type(each)) in _ARRAYS]
 
 
 class _Survey:
@@ -161,7 +167,14 @@ class _Survey:
 
     def __init__(self, parameters: Mapping[str, torch.Tensor]) -> None:
         self._parameters = dict(parameters)
+        self._names: dict[tuple[int, ...], list[str]] = {}
+        for name, parameter in parameters.items():
+            self._names.setdefault(parameter.shape, []).append(name)
         self._looks = 0
+        self._version: object = None
+        self._known: set[int] = set()
+        self._tensors: list[Reference] = []
+        """As of that version of the listings: the addresses of what is saved or trained, and all other tensors."""
         self._weights: dict[str, list[Array]] = {}
         self._alike: dict[str, list[Array]] = {}
         """By parameter, samples of the tensors that were most like it at the last look."""
@@ -181,17 +194,19 @@ class _Survey:
                 return name, self._parameters.pop(name)
         return None
 
-    def _unsaved(self, listings: _Listings) -> dict[torch.Size, list[torch.Tensor]]:
-        known = {it.data_ptr() for it in _as_tensors([*listings.trained(), *listings.state()])}
-        by_shape: dict[torch.Size, list[torch.Tensor]] = {}
-        for tensor in _as_tensors([*listings.found().tensors, *(array for array, _ in listings.arrays())]):
-            if tensor.data_ptr() not in known:
-                by_shape.setdefault(tensor.shape, []).append(tensor)
-        return by_shape
+    def _unsaved(self, listings: _Listings) -> _ByShape:
+        arrays = _as_tensors([array for array, _ in listings.arrays()])
+        if self._version != listings.version() or any(reference() is None for reference in self._tensors):
+            self._version, others = listings.version(), list(chain(*listings.others().values()))
+            saved = [*chain(*listings.trained().values()), *listings.state()] if others or listings.arrays() else []
+            self._known = _addresses(saved)
+            self._tensors = [weakref.ref(each) for each in others if each.data_ptr() not in self._known]
+        tensors = [it for reference in self._tensors if (it := reference()) is not None]
+        return _by_shape([*tensors, *(each for each in arrays if each.data_ptr() not in self._known)])
 
     @np.errstate(all="ignore")
-    def _look(self, shape: torch.Size, tensors: list[torch.Tensor]) -> None:
-        names = [name for name, parameter in self._parameters.items() if parameter.shape == shape]
+    def _look(self, shape: tuple[int, ...], tensors: list[torch.Tensor]) -> None:
+        names = [name for name in self._names.get(shape, ()) if name in self._parameters]
         if not names:
             return
         weights = _sample([self._parameters[name] for name in names])
@@ -213,6 +228,8 @@ class _AveragesOf:
         self.places = _places(parameter, everything)
         self._shape, self._stride = tuple(parameter.shape), _stride(parameter)
         self._checks = 0
+        self._version: object = None
+        """That of the listings at the last of the first searches."""
         self._searches = Counter[bool]()
         """Since the last regular one, by whether they were for NumPy arrays."""
         self._watched: list[_Watched] = []
@@ -229,7 +246,10 @@ class _AveragesOf:
         self._weights = [*self._weights[1:], *self._samples([self._parameter])]
         if step in _EARLY_REVIEWS or step % _REVIEW_PERIOD == 0:
             self._watched = [each._replace(is_harmless=False) for each in self._watched]
-        is_due = self._checks <= _FIRST_SEARCHES or step % _SEARCH_PERIOD == 0
+        is_due = step % _SEARCH_PERIOD == 0
+        if self._checks <= _FIRST_SEARCHES:
+            is_due |= self._version != listings.version() or any(each.tensor() is None for each in self._watched)
+            self._version = listings.version()
         if is_due or not self._follow_together():
             self._look_again(listings, is_due=is_due)
         if any(each.moves >= _MOVES_NEEDED for each in self._watched):
@@ -319,16 +339,18 @@ class _AveragesOf:
     def _search(self, listings: _Listings, for_numpy: set[bool]) -> dict[int, tuple[_Candidate, Reference]]:
         """The tensors that may have an average of the parameter, but for the memory of the model and of optimizers."""
         self._searches.update(for_numpy)
-        trained: list[Any] = listings.trained()
-        excluded = {self._part(each).data_ptr() for each in trained if self._has_part(each)}
+
+        @cache
+        def excluded() -> set[int]:
+            trained = chain(*(listings.trained().get(shape, ()) for shape in self.places))
+            return {self._part(each).data_ptr() for each in trained if self._has_part(each)}
 
         def is_candidate(tensor: _Candidate) -> bool:
-            return self._has_part(tensor) and self._part(tensor).data_ptr() not in excluded
+            return self._has_part(tensor) and self._part(tensor).data_ptr() not in excluded()
 
         arrays = [each for each in listings.arrays() if is_candidate(each[0])] if True in for_numpy else []
-        tensors: list[tuple[Any, Reference]] = [
-            (it, weakref.ref(it)) for it in filter(is_candidate, listings.found().tensors)
-        ]
+        others = chain(*(listings.others().get(shape, ()) for shape in self.places))
+        tensors: list[tuple[Any, Reference]] = [(it, weakref.ref(it)) for it in filter(is_candidate, others)]
         return {id(each[0]): each for each in (*tensors, *arrays[:_MOST_ARRAYS])}
 
     def _alike_in(self, values: list[object]) -> list[_Candidate]:
@@ -350,6 +372,49 @@ class _AveragesOf:
 
     def _samples(self, candidates: Sequence[_Candidate]) -> list[Array]:
         return _sample(list(map(self._part, candidates)))
+
+
+def _version_of(tensors: list[torch.Tensor], arrays: list[Array]) -> object:
+    """It equals no other if the native module doesn't know all of the tensors."""
+    layouts = _native.hash_of_layouts(tensors)
+    return object() if layouts is None else (layouts, [(id(each), _native.addresses_of(each)) for each in arrays])
+
+
+def _arrays_in(values: list[Any]) -> list[Any]:
+    """The local parts of the tensors, and the NumPy arrays, at any depth. It uses the list up."""
+    found = []
+    for each in values:
+        if id(type(each)) in _ARRAYS:
+            found.append(each)
+        elif isinstance(each, dict | list | tuple):
+            values += each.values() if isinstance(each, dict) else each
+        elif isinstance(each, torch.Tensor | np.ndarray):
+            found.append(local_part(each))
+    return found
+
+
+def _without(values: list[Any], unwanted: list[Any]) -> Iterator[Any]:
+    return compress(values, map(not_, map(set(map(id, unwanted)).__contains__, map(id, values))))
+
+
+def _by_shape(arrays: list[Any]) -> _ByShape:
+    found = defaultdict(list)
+    for each in arrays:
+        found[each.shape].append(each)
+    return found
+
+
+def _addresses(values: list[Any]) -> set[int]:
+    """Where the arrays and the plain tensors begin."""
+    found = {each.data_ptr() for each in _as_tensors([each for each in values if type(each) is np.ndarray])}
+    for each in values:
+        if type(each) in PLAIN_TENSORS:
+            # A sparse tensor has no address, and neither has one that is left over from `torch.func`.
+            try:
+                found.add(each.data_ptr())
+            except RuntimeError:
+                continue
+    return found
 
 
 def _stride(parameter: torch.Tensor) -> int:

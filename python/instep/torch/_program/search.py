@@ -13,6 +13,7 @@ import numpy as np
 import torch
 from torch.optim.lr_scheduler import LRScheduler
 
+from ... import _native
 from ..._arrays.tensors import Array
 from ..._checks.objects import is_library
 from .heap import Heap
@@ -60,7 +61,7 @@ class Search:
 
     def numpy_arrays(self, found: Found) -> list[tuple[Array, Reference]]:
         """Those in the holders and in the program's modules."""
-        modules = [module for name, module in sys.modules.copy().items() if not is_library(name)]
+        modules = list(map(sys.modules.get, itertools.filterfalse(is_library, list(sys.modules))))
         level: list[tuple[Any, Any, tuple[int, ...]]] = [(each, each, ()) for each in (*modules, *found.holders)]
         arrays: dict[int, tuple[Array, Reference]] = {}
         for _ in range(_SEARCH_DEPTH):
@@ -82,15 +83,9 @@ class Search:
         self._heap.close()
 
     def _sort(self, objects: list[Any]) -> Found:
-        addresses = list(map(id, map(type, objects)))
-        kinds = {address: type(each) for address, each in dict(zip(addresses, objects, strict=True)).items()}
-        wanted = {address for address, kind in kinds.items() if _is_wanted(kind)}
-        instances: dict[int, list[Any]] = defaultdict(list)
-        for each in itertools.compress(objects, map(wanted.__contains__, addresses)):
-            instances[id(type(each))].append(each)
         found = Found([], [], [], [])
-        for address, group in instances.items():
-            kind = kinds[address]
+        for group in _native.group_by_class(objects, _is_wanted):
+            kind = type(group[0])
             if kind in PLAIN_TENSORS:
                 found.tensors.extend(each for each in group if not each.is_nested and each.shape in self._shapes)
             elif kind is types.FunctionType:
