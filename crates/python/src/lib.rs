@@ -15,6 +15,7 @@ mod job;
 mod memory;
 mod mirror;
 mod optimizer;
+mod pinning;
 mod prefetch;
 mod receipt;
 mod replica;
@@ -85,6 +86,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(watch::version_of_dicts, module)?)?;
     module.add_class::<bucket::Bucket>()?;
     module.add_class::<hooks::Hooks>()?;
+    module.add_class::<pinning::PinnableBlock>()?;
     module.add_class::<watch::Watch>()?;
     module.add_class::<job::Job>()?;
     module.add_class::<step::Submitter>()?;
