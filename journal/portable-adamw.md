@@ -39,11 +39,13 @@ Only the last was built. Each square is rounded to at most 2^-63 of the largest,
 | --- | --- | --- |
 | 25M in float32 | 1.12 and 1.13 | 1.46 |
 | 25M in bfloat16 | 0.92 and 0.95 | 1.69 and 1.80 |
+| 64M in float32 and in bfloat16, in 116 tensors, not tuned on | 1.08; 0.97 | 1.49; 1.77 |
 | 0.2M in float32 | 0.97 | 0.37 |
 | the same, with the table of addresses built in Python | 1.56 | 1.27 |
 
 The clip is slower because its norm takes twelve vector operations for four elements, which is 0.5 ns for each.
-On a GPU, one launch covers all tensors of a group. Each block finds its tensor by a binary search, and only whole, aligned blocks use wide loads.
+On a GPU, one launch covers all tensors of a group. Each block finds its tensor by a binary search, and only whole, aligned blocks use wide loads. That has not run on a real one.
+With four threads the machine was too busy for a figure: PyTorch's own step varied 17-fold.
 
 ## What is left
 - A tensor of `extra_state` on a GPU is recorded as lying there, so that job's log can't be replayed on a CPU. The replay is refused by its hash.
