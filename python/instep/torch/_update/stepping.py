@@ -10,6 +10,9 @@ from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
 from ..._errors import UsageError
+from .._adamw.norm import clip_exactly
+from .._adamw.optimizer import AdamW
+from .._program.optimizers import layers_of
 from .results import are_finite, clip
 
 
@@ -47,7 +50,8 @@ def unscale_and_clip(
             scaler.unscale_(optimizer)
         if is_finite and scaler.is_enabled():
             is_finite = None
-    norm = None if largest_norm is None else clip(gradients, largest_norm)
+    is_exact = any(isinstance(layer, AdamW) for layer in layers_of(optimizers))
+    norm = None if largest_norm is None else (clip_exactly if is_exact else clip)(gradients, largest_norm)
     if is_finite is None:
         # A finite norm proves it. Clipping by any other makes no NaN of finite gradients, and mends no others.
         is_finite = (norm is not None and math.isfinite(norm)) or are_finite(gradients)
