@@ -41,6 +41,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Herds: many hosts that need the state at once](herds.md)
 - [Histories that no design can tell apart](indistinguishable-histories.md)
 - [Joiners from the members' memory](joiners-from-memory.md)
+- [No worker drops what may be the only copy](keeping-the-only-copy.md)
 - [Keeping exactly every Nth step](kept-steps.md)
 - [Lanes: the all-reduce of large steps](lanes.md)
 - [Steps of a gigabyte](large-steps.md)
@@ -68,6 +69,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [What decides the rounding of `apply`](rounding.md)
 - [How rounds are cut](rounds.md)
 - [The rules in detail](rules-in-detail.md)
+- [`--save-every`: snapshots at an interval, and no log](save-every.md)
 - [Saving behind the next step](saving-behind.md)
 - [Running under a scheduler](schedulers.md)
 - [Scripted scenarios](scripted-scenarios.md)

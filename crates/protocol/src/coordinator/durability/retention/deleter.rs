@@ -126,7 +126,7 @@ impl Deleter {
         let committed = cx.committed.clone();
         // The record before a term's fence is blank.
         if before.id.term != committed.id.term {
-            return;
+            return cx.holds.handle_takeover(&committed);
         }
         let added = committed.log.iter().rev().take_while(|segment| segment.last > before.step);
         cx.room.handle_committed(added.map(|segment| segment.bytes()).fold(0, u64::saturating_add));
@@ -385,7 +385,7 @@ impl Deleter {
 
     /// Has the host delete the snapshots in its last heartbeat that were given up, and a state that it no longer has to keep.
     pub fn discard_abandoned(&self, cx: &mut Context, host: HostId, saving: &[u64]) {
-        if last_state::may_leave_disk(cx, host) {
+        if last_state::may_leave_disk(cx, host, saving) {
             cx.send(host, ToHost::ReleaseOlderState);
         }
         let abandoned = abandoned_snapshots(cx, host, self.wanted(cx, saving));
@@ -401,6 +401,7 @@ impl Deleter {
             wanted: self.wanted(cx, saving).in_store(),
             issued: self.issued.keys().copied().collect(),
             skipped: cx.holds.skipped(),
+            inherited_lease: Holds::inherited_lease(cx),
             is_short_of_room: shortage(cx).is_some() && !matches!(self.fallback, Fallback::Unknown),
             has_snapshot: self.has_snapshot,
             keeps_older_states: last_state::stay_in_store(cx),
