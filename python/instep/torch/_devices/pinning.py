@@ -16,8 +16,8 @@ import torch
 from ..._native import PinnableBlock
 from .backends import backend_of
 
-_PORTABLE, _READ_ONLY = 1, 8
-"""Flags of `cudaHostRegister`."""
+_READ_ONLY = 8
+"""A flag of `cudaHostRegister`."""
 
 
 class _Block(NamedTuple):
@@ -81,8 +81,7 @@ class PinnedMemory:
 
     def _register(self, mapped: PinnableBlock, device: torch.device) -> bool:
         runtime, (start, end) = backend_of(device).cudart(), mapped.original
-        flags = _PORTABLE if mapped.is_writable else _PORTABLE | _READ_ONLY
-        error = runtime.cudaHostRegister(mapped.address, end - start, flags)
+        error = runtime.cudaHostRegister(mapped.address, end - start, 0 if mapped.is_writable else _READ_ONLY)
         if not int(error):
             self._registered.append((runtime, mapped))
             return True
