@@ -51,6 +51,27 @@ before the hash is prepared, and the large hash is prepared first.
 The simulated device of `tests/fake_accelerator.py` has a vector clock for each stream. It refuses a read or a write that is not ordered after another stream's, and memory that is freed while another stream may
 use it. It also counts bytes that are not pinned, waits and allocated memory. Triton's interpreter runs the kernel.
 
+Each of five planted mistakes fails a test: leaving out the copying stream's wait, the wait before a clone is freed, the wait for a preview, `record_stream`, or the forgetting of an aborted attempt's previews.
+
+## What is left
+**No GPU was to be had for the finished code, so its speed is not measured.** The aims are 1.10 times a step of 0.34 s, and 1.5 times one of 0.16 s. `step_ratio.py --profile` prints a step's timeline.
+
+**Between two passes** the prototype had 76 ms, and plain PyTorch has 16. By arithmetic from its profile, these remain.
+
+| part | ms | what could remove it |
+| --- | --- | --- |
+| the clip and the optimizer | 16 | |
+| the tied embedding of 412 MB, which is ready last: to the host, through the agent, and back | 7.5, about 12, 7.5 | Previews of a round's finished shards would hide the last part. The worker would need the round's table, which is written last. In a fleet the network takes far longer than that. |
+| the whole hash after `apply` | 4 | Nothing but a weaker rule. The second hash runs while the agent sums. |
+| Python, from that hash to the next forward pass | about 4 | |
+
+With 6 ms for the clones and checksums in the backward pass, that predicts 1.12 and not 1.10.
+
+**Short steps.** With four sequences, the prototype's loop took 315 ms to launch a backward pass that the device computes in 100. So the device waited for the hooks, and not for the bus or the results.
+No hook waits for the agent. But the agent needed all 16 cores for 0.19 s to copy a lone worker's 5.26 GB into results, and three of the worker's threads competed with it and for the interpreter lock.
+There is now one such thread besides the hooks', which sleeps on its events and leaves previews to the hooks while they run. That explanation is not proved: on a CPU, a second Python thread and busy cores
+made 5,800 small operations take only 15 ms in place of 6. In any case the agent's 0.19 s is a floor for a lone worker's backward pass. The next thing to try is a lower priority for the lanes.
+
 ## Known risks
 - A program that captures a CUDA graph in the middle of training, in the default global mode, fails if a snapshot is being drained just then. A data loader's pinning thread has the same effect.
 - `torch.cuda.set_per_process_memory_fraction` is not counted against spare memory.
