@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -32,9 +32,10 @@ const MADV_COLLAPSE: libc::c_int = 25;
 pub const HEAP_BYTES: u64 = 1 << 40;
 /// After the header come the queue of submissions, their tensors, and slices of the state on their way to disk.
 const QUEUE: Range<u64> = 4096..ARENA_TENSORS.start;
-pub const SLICES: Range<u64> = ARENA_TENSORS.end..2 * ARENA_TENSORS.end;
-/// Where slices for joiners go.
-pub const FROZEN: Range<u64> = SLICES.end..3 * ARENA_TENSORS.end;
+/// The room for the slices of one snapshot, which on a lone worker are its whole state. An arena has two such rooms.
+pub(crate) const SLICE_ROOM: RangeInclusive<u64> = 64 << 30..=1 << 40;
+/// The agent maps all its workers' arenas, and has 128 TiB of addresses. So many are shared out for each kind of room.
+const HOSTS_SLICE_ROOM: u64 = 8 << 40;
 
 /// Mappings are placed upwards from here, far from the addresses that anything else is given. The kernel would place
 /// them downwards, and the part of each that outlives it would then leave a gap that is just too small for the next.
@@ -121,6 +122,12 @@ impl Mapping {
         offset.checked_add(len).filter(|end| *end <= self.len)?;
         // SAFETY: in bounds of a mapping that lives as long as `self` and whose file can't shrink.
         Some(unsafe { std::slice::from_raw_parts(self.base.as_ptr().add(offset as usize), len as usize) })
+    }
+
+    /// Where these bytes lie in the mapping, if they do.
+    pub(crate) fn range_of(&self, bytes: &[u8]) -> Option<Range<u64>> {
+        let start = bytes.as_ptr().addr().checked_sub(self.base.addr().get())? as u64;
+        Some(start..start + bytes.len() as u64).filter(|range| range.end <= self.len)
     }
 
     /// As `get`, but these addresses stay valid for good, so that an array which outlives its job shows zeros instead
@@ -245,7 +252,21 @@ pub struct Header {
     weight: AtomicU64,
     /// The hash of the attempt for which the queue was last emptied.
     written_for: AtomicU64,
+    /// How many further processes the worker has.
+    follower_count: AtomicU64,
+    pub followers: [Follower; crate::group::MOST_PROCESSES - 1],
 }
+
+/// A process of a group, other than its head.
+#[repr(C)]
+pub struct Follower {
+    /// As the head sees it.
+    pub pid: AtomicU64,
+    /// Counts up while the process is awake.
+    pub beat: AtomicU64,
+}
+
+const _: () = assert!(size_of::<Header>() as u64 <= QUEUE.start);
 
 #[derive(Debug)]
 pub struct Arena {
@@ -258,19 +279,37 @@ impl Drop for Arena {
     fn drop(&mut self) {
         // Children that the worker has forked may keep the file long after its death.
         if self.is_original {
-            self.memory.discard(0, FROZEN.end);
+            self.memory.discard(0, self.memory.len);
         }
     }
 }
 
 impl Arena {
+    /// With the least room for slices.
     pub fn create() -> io::Result<Self> {
-        Mapping::create("instep-arena", FROZEN.end).map(|memory| Self { memory, is_original: true })
+        Self::for_one_of(u32::MAX)
+    }
+
+    /// For a host with so many workers. The fewer they are, the more of the state each may have to save.
+    pub fn for_one_of(workers: u32) -> io::Result<Self> {
+        let room = (HOSTS_SLICE_ROOM / u64::from(workers.max(1))).clamp(*SLICE_ROOM.start(), *SLICE_ROOM.end());
+        let len = ARENA_TENSORS.end + 2 * (room / HUGE_PAGE * HUGE_PAGE);
+        Mapping::create("instep-arena", len).map(|memory| Self { memory, is_original: true })
+    }
+
+    /// Where the slices of snapshots go.
+    pub fn slices(&self) -> Range<u64> {
+        ARENA_TENSORS.end..ARENA_TENSORS.end.midpoint(self.memory.len)
+    }
+
+    /// Where slices for joiners go.
+    pub fn frozen(&self) -> Range<u64> {
+        self.slices().end..self.memory.len
     }
 
     pub(crate) fn open(file: OwnedFd) -> io::Result<Self> {
         let mapping = Mapping::open(file, true)?;
-        if mapping.len == FROZEN.end {
+        if mapping.len >= ARENA_TENSORS.end + 2 * SLICE_ROOM.start() {
             pinning::zones().insert(mapping.base.addr().get(), Zone::ArenaTensors);
             Ok(Self { memory: mapping, is_original: false })
         } else {
@@ -285,6 +324,19 @@ impl Arena {
     pub fn header(&self) -> &Header {
         // SAFETY: the mapping is page-aligned and longer than a header, whose fields are atomics valid at any value.
         unsafe { self.memory.base.cast().as_ref() }
+    }
+
+    /// The head of a group calls this before it introduces itself.
+    pub(crate) fn set_followers(&self, pids: impl ExactSizeIterator<Item = u32>) {
+        self.header().follower_count.store(pids.len() as u64, Ordering::Release);
+        for (follower, pid) in self.header().followers.iter().zip(pids) {
+            follower.pid.store(pid.into(), Ordering::Release);
+        }
+    }
+
+    pub fn followers(&self) -> &[Follower] {
+        let Header { followers, follower_count, .. } = self.header();
+        &followers[..followers.len().min(follower_count.load(Ordering::Acquire) as usize)]
     }
 
     /// Empties the queue for a new attempt. The agent must have stopped reading for the old one.
@@ -312,7 +364,7 @@ impl Arena {
     /// Publishes a submission whose tensor is already at `place`. `queued` is the queue's length so far.
     ///
     /// # Safety
-    /// Only one thread may push.
+    /// Only one thread of one process may push at a time.
     pub(crate) unsafe fn push(&self, queued: &mut u64, place: u64, signature: &[u8]) -> Option<()> {
         let len = 12 + signature.len() as u64;
         let at = Some(QUEUE.start + *queued).filter(|at| at + len <= QUEUE.end)?;
@@ -410,6 +462,17 @@ mod tests {
             passes
         });
         assert!((0..pages).all(|page| ours.get(page * 4096, 2) == Some(&[0, passes])));
+    }
+
+    #[test]
+    fn a_lone_worker_has_room_for_a_large_state_and_many_workers_fit_their_agent() {
+        let lone = Arena::for_one_of(1).unwrap();
+        let theirs = Arena::open(lone.memory().file().try_clone_to_owned().unwrap()).unwrap();
+        let rooms = [theirs.slices(), theirs.frozen()];
+        assert_eq!(rooms, [lone.slices(), lone.frozen()]);
+        assert!(rooms.iter().all(|room| room.end - room.start == 1 << 40));
+        let arenas = Vec::from_iter((0..100).map(|_| Arena::for_one_of(100).unwrap()));
+        assert!(arenas.iter().all(|arena| arena.frozen().start.is_multiple_of(HUGE_PAGE)));
     }
 
     #[test]
