@@ -12,7 +12,7 @@
 //! | a joiner | It copies the members' state. If no step is running, a snapshot is ordered for it. | `host/learning/supply/from_members.rs` |
 //! | a takeover | The steps are kept up to the newest state that a worker has. | `host/workers/unlogged.rs` |
 //! | a member hangs, and another worker waits for the snapshot | It is removed. | `coordinator/membership/failure_detector/unanswered_snapshot.rs` |
-//! | the workers with the newest state are lost, paused or hung | Later steps than any other has are given up, once one has the committed state. | `coordinator/durability/log/stranded.rs` |
+//! | the workers with the newest state are lost, paused or hung, or their hosts can't use the store | Later steps than any other has are given up, once one has the committed state. | `coordinator/durability/log/stranded.rs` |
 //! | a majority or a second hash settles a dispute | The wrong workers copy the members' state. | as with a log |
 //! | only a replay could settle it, or confirm a sole survivor | Each worker drops the result once its host has read the saved data, and the row above the last applies. | `host/workers/doubt.rs` |
 

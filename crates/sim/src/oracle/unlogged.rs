@@ -13,7 +13,7 @@ use crate::worker::name;
 #[derive(Default)]
 pub struct Unlogged {
     attempts: FxHashSet<AttemptId>,
-    /// When each worker was last seen paused, hung, outside its loop or with a wrong state.
+    /// When each worker was last seen paused, hung, outside its loop, with a wrong state or with another store.
     last_unfit: FxHashMap<WorkerId, Time>,
     /// The next inspection finds out whether these workers are alive.
     pub reloads: Vec<Reload>,
@@ -51,7 +51,9 @@ impl Cluster {
     pub fn check_unlogged_steps(&mut self) -> Result<(), Violation> {
         let world = &mut self.world;
         for (pid, worker) in self.workers.iter().enumerate().filter_map(|(pid, it)| Some((pid, it.as_ref()?))) {
-            if world.arenas[pid].paused_until > world.now || !worker.is_sound_and_in_its_loop(world.now) {
+            let lacks_store = world.machines[world.homes[worker.agent()]].mistake.is_some();
+            if world.arenas[pid].paused_until > world.now || lacks_store || !worker.is_sound_and_in_its_loop(world.now)
+            {
                 world.oracle.unlogged.last_unfit.insert(worker.id, world.now);
             }
         }

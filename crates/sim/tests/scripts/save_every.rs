@@ -277,6 +277,33 @@ fn a_joiner_takes_over_from_the_only_member_if_that_is_paused_or_hung_for_good()
 }
 
 #[test]
+fn a_joiner_takes_over_from_the_only_member_if_that_cannot_use_the_store() {
+    Setup { hosts: 1, late_hosts: 1, ..setup() }.play(|job| {
+        let committed = run_into_an_interval(job);
+        job.remount_store(0);
+        job.run_for(2 * INTERVAL);
+        job.start_host(1);
+        job.run_for(secs(5));
+        expect_steps_given_up(job, committed);
+    });
+}
+
+#[test]
+fn an_outage_of_the_store_costs_no_step_although_a_joiner_has_the_committed_state() {
+    Setup { hosts: 2, late_hosts: 1, ..setup() }.play(|job| {
+        run_into_an_interval(job);
+        job.start_host(2);
+        job.run_until_members(3);
+        let outage = job.stop_store();
+        job.run_for(2 * INTERVAL);
+        job.kill_worker(2, 0);
+        job.run_for(2 * INTERVAL);
+        job.end(outage);
+        expect_no_step_given_up(job);
+    });
+}
+
+#[test]
 fn a_member_that_hangs_in_the_last_step_does_not_keep_the_others_from_saving_it() {
     for has_hashed in [false, true] {
         Setup { samples: Some(600), ..setup() }.play(|job| {

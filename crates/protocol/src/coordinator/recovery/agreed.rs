@@ -14,6 +14,7 @@ use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::REDIAL;
+use crate::coordinator::shared::members::has_able_successor;
 use crate::job_state::JobState;
 use crate::message::{Awaited, DecisionKind, Holdup};
 use crate::saved::AgreedStep;
@@ -73,7 +74,9 @@ impl Recovery {
             }
         }
         if !self.is_asked_to_begin_alone(cx) {
-            return resume::savable_steps(known, commit, |attempt| !self.holders(attempt).is_empty());
+            // This process may have ended its last term because the only holders can't use the store.
+            let counts = |host| !(self.is_trusted && known.has_unlogged_steps() && has_able_successor(cx, host));
+            return resume::savable_steps(known, commit, |attempt| self.holders(attempt).into_iter().any(counts));
         }
         // The hosts may yet return. But a step that a member waits for would hold up a change of the store until then.
         let mut steps = resume::savable_steps(known, commit, |_| true);

@@ -40,6 +40,15 @@ pub fn has_its_state(cx: &Context, worker: WorkerId) -> bool {
         && roster.is_some_and(|it| it.alive.contains(&worker.serial) && !it.stranded.contains(&worker.serial))
 }
 
+/// Whether this host can't use the store, while one that can has a worker with the committed state. That worker can't get the
+/// unlogged steps either, since the window is soon full.
+pub fn has_able_successor(cx: &Context, host: HostId) -> bool {
+    let is_able = |peer: &Peer| peer.can_write(cx.sink()) && peer.beat.applied >= Some(cx.job.commit.step);
+    cx.fleet.get(host).is_some_and(|peer| peer.store.failure().is_some())
+        && !cx.store_calls.is_failing(cx.now)
+        && cx.fleet.heard(cx.now).any(is_able)
+}
+
 /// Whether members have just been lost, so that the open step has fewer copies than it should. The hosts that have
 /// those may be dead too, and the job would then wait for a step that nobody was given. So the step is not agreed,
 /// and runs again once the lost members are removed.

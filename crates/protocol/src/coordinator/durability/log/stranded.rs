@@ -6,11 +6,14 @@ use super::segments::SegmentWriter;
 use crate::clock::ms;
 use crate::coordinator::durability::MEMBER_SILENT;
 use crate::coordinator::shared::fleet::{Peer, REDIAL};
+use crate::coordinator::shared::members::has_able_successor;
 use crate::coordinator::{Context, Restart};
 use crate::{HostId, Step, Time};
 
 /// How long an agreed step may have no holder before it is given up, if other hosts could go on.
 pub const STRANDED: Duration = ms(1_000);
+/// The same if the holders of an unlogged step are there, and can't use the store.
+const UNSAVABLE: Duration = ms(10_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct StrandedSteps {
@@ -46,12 +49,14 @@ impl StrandedSteps {
         // Steps that are held back wait for a snapshot, which takes a worker that has been given them.
         let (stranded, unreachable) = match newest_unlogged {
             Some(step) => {
-                let is_unreachable = !cx.fleet.heard(cx.now).any(|peer| has_unlogged_steps(cx, peer));
+                let holders = || cx.fleet.heard(cx.now).filter(|peer| has_unlogged_steps(cx, peer));
+                let is_unreachable = holders().next().is_none();
+                let is_unsavable = holders().all(|peer| has_able_successor(cx, peer.info().id));
                 let may_return = |host: HostId| match cx.fleet.get(host).filter(|_| cx.fleet.is_heard(cx.now, host)) {
                     Some(peer) => peer.beat.silent.iter().any(|(_, silence)| *silence < longest_silence),
                     None => is_there(&host),
                 };
-                let is_stranded = is_unreachable && !cx.job.membership.hosts.iter().any(|it| may_return(it.host.id));
+                let is_stranded = is_unsavable && !cx.job.membership.hosts.iter().any(|it| may_return(it.host.id));
                 (is_stranded.then_some(step), is_unreachable.then_some(step))
             }
             None => (
@@ -66,9 +71,10 @@ impl StrandedSteps {
         self.counted_until = (has_others && stranded.is_some()).then_some(cx.now);
         self.stranded_for = stranded.map_or(Duration::ZERO, |_| self.stranded_for + elapsed);
         let step = stranded?;
-        let is_due = has_others && !may_be_last_copy(cx) && self.stranded_for >= STRANDED && cx.now >= REDIAL;
+        let patience = if newest_unlogged.is_some() && unreachable.is_none() { UNSAVABLE } else { STRANDED };
+        let is_due = has_others && !may_be_last_copy(cx) && self.stranded_for >= patience && cx.now >= REDIAL;
         let why = match newest_unlogged {
-            Some(_) => format!("step {step} is in no log, and no worker that can be relied on has its result"),
+            Some(_) => format!("step {step} is in no log, and no worker that has its result can save it"),
             None => format!("step {step} is not saved, and every host that had it is gone"),
         };
         is_due.then_some(Restart { why, is_trusted: true })
