@@ -53,6 +53,17 @@ def test_a_pattern_gives_the_data_set_of_the_same_files_on_a_disk(folder, patter
     assert np.array_equal(list(remote), list(local))
 
 
+def test_a_file_that_a_pattern_matches_in_several_ways_counts_once(folder):
+    assert len(from_tokens(f"{folder}/**/**/*.npy", LENGTH)) == len(from_tokens("s3://bucket/**/*.npy", LENGTH))
+
+
+def test_a_pattern_leaves_out_no_link_whose_file_is_missing(tmp_path):
+    np.save(tmp_path / "0.npy", np.arange(LENGTH))
+    (tmp_path / "1.npy").symlink_to(tmp_path / "missing")
+    with pytest.raises(FileNotFoundError, match=r"1\.npy"):
+        from_tokens(tmp_path / "*.npy", LENGTH)
+
+
 def test_a_list_of_urls_has_each_files_rows_in_the_order_of_the_paths(folder):
     data = from_tokens([f"s3://bucket/{name}" for name in NAMES], LENGTH, shuffle=False)
     assert np.array_equal(list(data), rows_of(folder / name for name in NAMES))

@@ -53,7 +53,8 @@ def find(files: File | Iterable[File]) -> list[Found]:
 
 
 def _on_disk(file: str) -> list[Found]:
-    paths = [file] if os.path.exists(file) else [it for it in glob.glob(file, recursive=True) if os.path.isfile(it)]
+    """`glob` names a file twice if a pattern has two `**`. A link that leads nowhere is an error."""
+    paths = {file} if os.path.exists(file) else {it for it in glob.glob(file, recursive=True) if not os.path.isdir(it)}
     return [Found(PurePosixPath(path), "", os.path.getsize(path)) for path in paths or [file]]
 
 
