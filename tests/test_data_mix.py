@@ -120,10 +120,10 @@ def by_loader(until, weights=None, order=None, batch=4, **sampling):
                 log("items", items=list(zip(step.samples, items.tolist(), strict=True)))
 
 
-def run(cluster, program, **args):
+def run(cluster, program, folder="job", **args):
     """An earlier error may keep its data sets alive, and they would count as made."""
     instep._sampling.board._entries.clear()
-    run_here(cluster, program, args)
+    run_here(cluster, program, args, folder=folder)
 
 
 def trained(cluster):
@@ -175,6 +175,66 @@ def test_a_job_that_begins_at_a_later_step_has_the_earlier_stages_too(cluster):
         run(cluster, by_index, until=10, weights=[(0, [2, 1]), *weights[1:]], start_step=5)
     data = mixed(weights)
     assert trained(cluster) == [data[position] for position in range(20, 32)]
+
+
+@pytest.mark.parametrize("program", [by_index, by_loader])
+@pytest.mark.parametrize("skipped", [range(20, 40), range(28, 36)])
+def test_a_fork_may_skip_the_position_at_which_the_weights_change(cluster, program, skipped):
+    weights = [(0, [3, 1]), (30, [1, 1])]
+    run(cluster, program, until=5, weights=weights)
+    flags = "--step", 5, "--skip-samples", f"{skipped.start}:{skipped.stop}", "--dir", cluster.dir / "fork"
+    assert cluster.command("fork", "--from", cluster.dir / "job", *flags).returncode == 0
+    with pytest.raises(instep.StateMismatch):
+        run(cluster, program, "fork", until=15, weights=[(0, [3, 1]), (19, [1, 1])])
+    run(cluster, program, "fork", until=15, weights=weights)
+    data, positions = mixed(weights), [each for each in range(60 + len(skipped)) if each not in skipped]
+    assert [pair for each in cluster.events("items") for pair in each.items] == [[at, data[at]] for at in positions]
+
+
+def test_a_job_does_not_go_from_a_mix_to_one_of_its_sets_alone(cluster):
+    run(cluster, by_index, until=3, weights=[(0, [1, 1])])
+    with pytest.raises(instep.StateMismatch, match="a weight of 0 from position 12 on"):
+        run(cluster, by_index, until=9)
+    run(cluster, by_index, until=9, weights=[(0, [1, 1]), (12, [1, 0])])
+    assert len(set(trained(cluster))) == 36
+
+
+def with_a_second_mix(until, order):
+    """A held-out set's loader reads ahead, and so in a step too."""
+    data, second = mixed([(0, [1, 0])]), mixed([(0, [1, 1])], order)
+    with instep.join({}, id, global_batch=4) as job:
+        for step in job.steps(until):
+            items = [(position, data[position]) for position in step.samples]
+            if step.number % 3 == 0:
+                second[0]
+            if step.commit():
+                log("items", items=items)
+
+
+def test_a_step_may_read_a_second_mix_of_other_sets_from_its_start(cluster):
+    with pytest.raises(instep.StateMismatch):
+        run(cluster, with_a_second_mix, until=4, order=[0, 2])
+    for until in 4, 7:
+        run(cluster, with_a_second_mix, until=until, order=[1, 2])
+    assert len(set(trained(cluster))) == 28
+
+
+def with_many_sets(until, batch):
+    def numbered(number):
+        return Shards([8], lambda _, start: range(8 * number + start, 8 * number + 8), global_batch=batch, seed=number)
+
+    data = mix(list(map(numbered, range(300))))
+    with instep.join({}, id, global_batch=100) as job:
+        for step in job.steps(until):
+            items = [(at, data[at]) for at in step.samples]
+            if step.commit():
+                log("items", items=items)
+
+
+def test_each_of_hundreds_of_sets_keeps_its_order_when_its_batch_changes(cluster):
+    run(cluster, with_many_sets, until=9, batch=2)
+    run(cluster, with_many_sets, until=24, batch=3)
+    assert sorted(trained(cluster)) == list(range(2400))
 
 
 def with_own_weights(until, weights):

@@ -585,6 +585,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The adapter misread an optimizer's source](misread-optimizer-source.md)
 - [On a busy machine, a host that had missed the job's end failed with `DataLost`](missed-end-on-a-busy-machine.md)
 - [The tracebacks of two workers were mixed until neither could be read](mixed-tracebacks.md)
+- [Mixes that the job misjudged](mixes-that-the-job-misjudged.md)
 - [`save_model` replaced a PEFT model's README.md](model-card-is-replaced.md)
 - [`instep store` succeeded although a kept step had stayed behind](move-leaves-a-kept-step-behind.md)
 - [`instep store` reported a move that differed only by having no options as done](move-that-drops-the-options.md)

@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from .._state.data_orders import DataOrders, Sizes, Stage
+from .._state.data_orders import MIX_SIZES, DataOrders, Sizes, Stage
 
 _VARIABLE = "INSTEP_DATA_BOARD"
 """Tells a child that is not forked where the board is."""
@@ -47,8 +47,6 @@ class MixStage(NamedTuple):
     """The identity of a set that gives all items from position 0 on, as it would without a mix, or 0."""
 
 
-MIX_SIZES = Sizes(0, 0)
-"""They mark the key and the order of a `MixStage`."""
 ENDLESS = 2**62
 
 _ROW = np.dtype(
@@ -70,6 +68,8 @@ _ROW = np.dtype(
         ("only_set", np.int64),
         # Whether it is a stage of a mix that any step of this worker has read.
         ("is_dealing", np.int64),
+        # Whether the job had read any set of that mix by then.
+        ("has_used_sets", np.int64),
     ]
 )
 _HEADER = np.dtype([("steps", np.int64), ("is_in_a_step", np.int64), ("version", np.int64)])
@@ -250,6 +250,7 @@ class MixStageEntry(Entry):
         row = self._row()
         return bool(_board.header["is_in_a_step"] and not (row["is_dealing"] and row["stage_end"] == self._stage.end))
 
-    def note_dealing(self) -> None:
+    def note_dealing(self, *, has_used_sets: bool) -> None:
         self.note_made()
+        self._row()["has_used_sets"] = has_used_sets
         self._row()["is_dealing"] = 1

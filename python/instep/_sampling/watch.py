@@ -160,6 +160,10 @@ class OwnReport:
                 _refuse(conflict)
         for each in ((rows["end_in_a_step"] > 0) | (rows["passes"] > matches.passes)).nonzero()[0].tolist():
             self._note(rows[each], int(matches.indexes[each]))
+        read = [self._orders.all[index] for index in (self._report.uses["end"] > 0).nonzero()[0].tolist()]
+        goes_on = samples and not has_new_sampler and any(order.begins_at < 0 for order in read)
+        if goes_on and (conflict := self._stages.conflict_without_a_mix(samples[0])):
+            _refuse(conflict)
         if self._new:
             newest = matches.indexes[rows["made_in"] == rows["made_in"].max()]
             self._report.uses["is_among_newest"][newest[newest >= 0]] = 1

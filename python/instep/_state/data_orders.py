@@ -17,6 +17,10 @@ class Sizes(NamedTuple):
     micro_batch: int
 
 
+MIX_SIZES = Sizes(0, 0)
+"""They mark the key and the order of a mix's stage."""
+
+
 class Stage(NamedTuple):
     first_pass: int
     sizes: Sizes
@@ -34,6 +38,10 @@ class DataOrder(NamedTuple):
     """Whether the job has not gone on to other data since it was last read."""
     is_finished: bool = False
     """Whether the last step that read it has left less than one batch of a pass."""
+
+    @property
+    def is_of_a_mix(self) -> bool:
+        return self.stages[0].sizes == MIX_SIZES
 
     def stages_with(self, sizes: Sizes) -> tuple[Stage, ...]:
         return self.stages if sizes == self.stages[-1].sizes else (*self.stages, Stage(self.passes, sizes))
@@ -65,7 +73,9 @@ class DataOrders:
 
     @staticmethod
     def of(orders: list[DataOrder]) -> "DataOrders":
-        unused = [each for each in orders if not each.is_in_use][: max(0, len(orders) - _MOST_ORDERS)]
+        """A mix goes on in all of its sets, however seldom it reads them, so its job forgets nothing."""
+        surplus = 0 if any(each.is_of_a_mix for each in orders) else max(0, len(orders) - _MOST_ORDERS)
+        unused = [each for each in orders if not each.is_in_use][:surplus]
         return DataOrders(tuple(each for each in orders if each not in unused))
 
     @functools.cached_property

@@ -13,7 +13,7 @@ from fractions import Fraction
 from typing import TYPE_CHECKING, Any, NamedTuple
 
 from .._errors import UsageError, whole_number
-from .._sampling.board import ENDLESS, MixStage, MixStageEntry
+from .._sampling.board import ENDLESS, MixStage, MixStageEntry, board
 from ._shards import Shards
 
 if TYPE_CHECKING:
@@ -92,8 +92,10 @@ class Mix:
     def __getitem__(self, position: int) -> Any:
         index, own = self.source(position)
         if self._entries[-1].is_first_read_in_a_step():
+            used = {order.identity for order in board().orders().all if order.passes}
+            has_used_sets = any(each.identity in used for each in self._sets)
             for entry in self._entries:
-                entry.note_dealing()
+                entry.note_dealing(has_used_sets=has_used_sets)
         return self._sets[index][own]
 
     def sampler(self, job: "Job", *, begins_at: "Beginning" = "next") -> "Sampler":
