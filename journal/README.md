@@ -39,6 +39,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A grid of stable slots](grid.md)
 - [The runtime's side of a worker with several processes](group-runtime.md)
 - [Proving the token, and TLS without certificates](handshake.md)
+- [The loop of the hash](hash.md)
 - [Herds: many hosts that need the state at once](herds.md)
 - [Histories that no design can tell apart](indistinguishable-histories.md)
 - [Joiners from the members' memory](joiners-from-memory.md)
@@ -53,14 +54,17 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Whom a mismatch hurts](mismatch.md)
 - [Mixing data sets](mixing-data.md)
 - [Model checking, and an independent review](model-checking.md)
+- [Keeping bfloat16 narrow between hosts](narrow-sums.md)
 - [What the leader is told, and how it proves a mismatch](negotiation.md)
 - [Gradients that are not finite](non-finite.md)
 - [Watching the job without slowing it](observability.md)
 - [One authority for what is committed](one-authority.md)
 - [One map of the pieces, and one list of the wanted ones](one-view-of-the-pieces.md)
+- [Fewer passes over a step's bytes](passes.md)
 - [Whom to wait for](patience.md)
 - [Measuring the peers fairly](peers.md)
 - [Shared memory that a GPU has pinned](pinned-memory.md)
+- [An AdamW with the same bits on every machine](portable-adamw.md)
 - [The Python front](python-front.md)
 - [The quorum rule for a job without a store](quorum-rule.md)
 - [The real size on two hosts](real-size.md)
@@ -87,6 +91,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Exporting in bounded memory](streaming-export.md)
 - [The structure of the coordinator](structure.md)
 - [Summing fast, with bits that ignore timing](summation.md)
+- [Summing each stripe as soon as it is on the host](summing-ahead.md)
 - [How long the tests take](test-time.md)
 - [Tests that ask for no pace](tests-without-a-pace.md)
 - [A host with a thin line](thin-lines.md)
@@ -105,9 +110,11 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Verifying the store before the last hosts exit](verifying-the-store.md)
 - [Limits that adapt, and their caps](waits-that-feed-themselves.md)
 - [Wake-ups, the last round, and what else a step waits for](wake-ups.md)
+- [Watching the state in place of hashing it](watching-the-state.md)
 - [A weight for each member, without a wait](weights.md)
 - [When a healthy survivor may reload](when-d7-yields.md)
 - [Where the time goes](where-the-time-goes.md)
+- [A wide step on noisy machines](wide-step.md)
 - [The window outlives its leader](window.md)
 
 ## Reviews and records

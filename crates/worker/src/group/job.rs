@@ -91,6 +91,7 @@ pub struct GroupJob<R> {
     role: Role<R>,
     cut: Cut,
     pace: Pace,
+    round_partial_sums: bool,
     attachment: Arc<OnceLock<Attachment>>,
     standing: Standing,
     /// Counts the steps that it was offered.
@@ -116,6 +117,7 @@ impl<R: Replica> GroupJob<R> {
         let call = Call::Join(describe(&options, cut));
         scale_up(&mut options, cut)?;
         let pace = pace_of(&options)?;
+        let round_partial_sums = options.round_partial_sums;
         group.set_timeout(options.timeout);
         group.set_stage(Stage::BetweenSteps);
         let (local, mut on_commit) = (Local::new(group, replica), options.on_commit.take());
@@ -138,6 +140,7 @@ impl<R: Replica> GroupJob<R> {
             role,
             cut,
             pace,
+            round_partial_sums,
             attachment,
             standing: Standing::default(),
             offer: 0,
@@ -351,6 +354,7 @@ impl<R: Replica> GroupJob<R> {
                 return Err(worker::Error::NoSuchRoot { root, members }.into());
             }
         }
+        let op = if self.round_partial_sums { op.rounded(dtype) } else { op };
         let signature = Signature { name: name.into(), dtype, op, shape: shape.into() };
         let (entry, range) = self.own_step()?.submissions.reserve(signature, part.as_ref())?;
         let (memory, len) = (self.attachment().arena.memory(), range.end - range.start);
@@ -471,6 +475,7 @@ fn describe(options: &Options, cut: Cut) -> String {
     arguments
         .extend((options.beginning.step > StepNumber(0)).then(|| format!("start_step={}", options.beginning.step)));
     arguments.extend(options.on_commit.as_ref().map(|_| "a callback".into()));
+    arguments.extend(options.round_partial_sums.then(|| "round_partial_sums=True".into()));
     arguments.extend(cut.is_sharded.then(|| "a sharded state".into()));
     arguments.join(", ")
 }

@@ -165,13 +165,17 @@ impl Submissions {
         let (signature, memory) = (&entry.tensor.signature, arena.memory());
         let contributor = |(weight, rank)| Contributor { rank: Rank(rank), weight };
         let contributors = match signature.op {
-            Op::Mean | Op::SampleMean | Op::Sum => self.weights().zip(0..).map(contributor).collect(),
+            Op::Mean | Op::SampleMean | Op::RoundedMean | Op::RoundedSampleMean | Op::Sum => {
+                self.weights().zip(0..).map(contributor).collect()
+            }
             Op::Min | Op::Max | Op::Gather => vec![contributor((Weight::ONE, 0)); self.group.processes()],
             Op::Broadcast(root) => vec![contributor((Weight::ONE, root.0))],
         };
         let bytes = signature.bytes();
         let copy = |process| memory.get(place + entry.offset_of_copy(process), bytes).unwrap_or_default();
-        let combination = Combination::new(signature.clone(), contributors, self.samples.iter().sum());
+        // No partial of it is sent anywhere.
+        let unrounded = Signature { op: signature.op.unrounded(), ..signature.clone() };
+        let combination = Combination::new(unrounded, contributors, self.samples.iter().sum());
         let overflows = |range: Range<u64>| {
             let Some(result) = combination.result(range.clone(), copy) else { return true };
             // SAFETY: the arena is writable, only the last process to submit writes the group's tensor, and the ranges
