@@ -5,6 +5,7 @@ import os
 
 import ml_dtypes
 import numpy as np
+import pytest
 
 import instep
 from harness import local_rank, log
@@ -145,3 +146,21 @@ def test_a_joiner_with_another_shape_or_fewer_arrays_is_turned_away(cluster):
     assert '"a" is f64[3, 2] here but f64[2, 3] in the job' in reshaped.message
     assert 'the job has "b"' in smaller.message
     assert cluster.status()["epoch"] == epoch
+
+
+def share_a_tensor():
+    import torch
+
+    state = {"w": torch.zeros(2 << 20)}
+    with instep.join(state, lambda update: state["w"].add_(1), batch=1) as job:
+        for step in job.steps(until=8):
+            step.advance()
+            if step.number == 6:
+                state["w"].share_memory_()
+
+
+@pytest.mark.cold
+@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/storage-that-moves-between-steps.md")
+def test_a_loop_may_move_a_tensor_to_shared_memory(cluster):
+    # The C library then returns the old memory to the kernel at once.
+    cluster.finish(cluster.host(share_a_tensor, env={"MALLOC_MMAP_THRESHOLD_": "65536"}, patience=60))

@@ -46,6 +46,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [New checks refused programs that ran rightly on 0.2.0](sound-programs-refused-by-new-checks.md)
 - [On starved machines, a wide fleet sometimes removes a healthy host](starved-host-removed-from-a-wide-fleet.md)
+- [A tensor's storage that moves between two steps](storage-that-moves-between-steps.md)
 - [A time that an optimizer first stores after step 1](time-stored-after-the-first-step.md)
 
 ## What is left is a limit of the promises
