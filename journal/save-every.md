@@ -27,7 +27,27 @@ The hosts hold two steps, because a listener asks for a lost shard only once the
 - **A hung member held the job up for ever.** With a log, a joiner catches up and takes its place. Here the joiner can't become ready, and only a ready one made the leader remove a lone member. Likewise the others' last flush waited for its hash. Now a member is removed if it leaves the snapshot unanswered while somebody waits, and the step is overdue. A script found this. The sweeps had not, since their hangs end.
 - **Three rules assumed that a commit follows each step soon.** The detector of stuck members restarted its timer while any step was uncommitted. `status` named a wait for a snapshot after two seconds of lag, in place of the real wait. And a promoted spare waited for a saved hash of the newest step, which the leader now sends it. We found these by reading every comparison of the committed step with the agreed one.
 - **The interval does not hold while every loop is in its own code.** We expected a snapshot then, but workers copy the state only in calls to instep. No further step is at risk meanwhile, so the bound on lost steps holds.
-- **The oracle** demanded that a step be kept while its members' hosts live, in 9 of the first 4,500 seeds. For an unlogged step it now demands that only of a live, sound worker (`crates/sim/src/oracle/unlogged.rs`).
+- **The oracle** demanded that a step be kept while its members' hosts live, in 9 of the first 4,500 seeds. For an unlogged step it now demands that only of a live, sound worker (`crates/sim/src/oracle/unlogged.rs`). In two later seeds it also objected that a worker which had only replayed a disputed step dropped it. That is the rule, so it is excused for an unlogged step.
+- **The only member's host could not use the store** (`--always save-every,ending`, seed 5200583). The window was full, so no step ran, and a joiner with a working store could not copy the state. The steps are now given up after 10 s. Freezing the state while the job stands would lose none, but it needs a saved hash of an uncommitted step.
 
 ## Checks
 `instep-sim --always save-every` draws intervals from 0.1 to 5 s with every other fault. In a quarter of its runs, some coordinators start without the flag.
+
+After the last fix, 20,100 fresh seeds passed: 8,000 plain, 3,000 with `--everyday`, 2,000 each with `ending`, `kept` and `frozen-states,reckless`, 1,000 each with `long-faults` and `delegates`, 700 with `huge-state`, 300 with `wide` and 100 with `many-steps`.
+The check of the promises ran its four jobs for the flag once, before the fixes for hung members and for the store: 7,903 steps and 56 faults broke nothing.
+
+## Figures
+These are single runs of 40 s on a busy machine, so only their bytes are worth comparing. The drill ran `thin-store.toml` with two hosts of one worker: steps of 32 MiB and 0.3 s, and a state of 96 MiB. Each run took 120 or 121 steps.
+
+| store | saving | put, MiB | the runtime's memory at most, MiB | worst commit lag, s |
+| --- | --- | --- | --- | --- |
+| unlimited | `--save log` | 4,611 | 862 | 1.0 |
+| unlimited | `--save snapshots` | 4,704 | 951 | 1.7 |
+| unlimited | `--save-every 10` | 288 | 837 | 10.9 |
+| 33 MB/s | `--save snapshots` | 960 | 2,094 | 7.6 |
+| 33 MB/s | `--save-every 10` | 288 | 914 | 13.8 |
+
+So memory falls only where the store is slow. A quick store commits results before they pile up in any mode.
+`no-log.toml` with six hosts of two workers had a goodput of 0.946 under its faults, with no reload, and admitted joiners in 1.02 s at worst.
+
+Neither the real size nor the step's time against Gloo was measured with the flag. `benchmarks/full_size --save-every` has not been run.
