@@ -46,6 +46,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [New checks refused programs that ran rightly on 0.2.0](sound-programs-refused-by-new-checks.md)
 - [On starved machines, a wide fleet sometimes removes a healthy host](starved-host-removed-from-a-wide-fleet.md)
+- [A tensor's storage that moves between two steps](storage-that-moves-between-steps.md)
 - [A time that an optimizer first stores after step 1](time-stored-after-the-first-step.md)
 
 ## What is left is a limit of the promises
@@ -585,6 +586,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The adapter misread an optimizer's source](misread-optimizer-source.md)
 - [On a busy machine, a host that had missed the job's end failed with `DataLost`](missed-end-on-a-busy-machine.md)
 - [The tracebacks of two workers were mixed until neither could be read](mixed-tracebacks.md)
+- [Mixes that the job misjudged](mixes-that-the-job-misjudged.md)
 - [`save_model` replaced a PEFT model's README.md](model-card-is-replaced.md)
 - [`instep store` succeeded although a kept step had stayed behind](move-leaves-a-kept-step-behind.md)
 - [`instep store` reported a move that differed only by having no options as done](move-that-drops-the-options.md)

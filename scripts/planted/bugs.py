@@ -28,7 +28,7 @@ ENDING = "protocol/src/host/workers/ending.rs"
 # Only the second worker of a host, and only in the first tensor of a round.
 DROPPED = [Edit(SUM, "|&(_, weight)| weight >", "|&(who, weight)| (who, tensor) != (1, 0) && weight >")]
 # The second host's partial.
-TWICE = [Edit(SUM, "sources.extend(partials.iter()", "sources.extend(partials.iter().chain(partials.get(1))")]
+TWICE = [Edit(SUM, "summary } in partials.iter()", "summary } in partials.iter().chain(partials.get(1))")]
 
 OLD_CHUNK = [
     Edit("agent/src/collective/all_reduce.rs", ".filter(|_| head.attempt == self.attempt)", ""),
