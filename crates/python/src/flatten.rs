@@ -12,18 +12,19 @@ use std::borrow::Cow;
 use std::fmt::Write;
 use std::ops::Range;
 
-use instep_worker::Shape;
+use instep_worker::rows::OwnBytes;
+use instep_worker::{Shape, UserError};
 use numpy::{PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBool, PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::array::{Element, Pinned};
 use crate::error::{misuse, unsupported};
 use crate::mirror::Mirror;
 use crate::sharing::{self, Layout};
-use crate::tensor::Tensor;
+use crate::tensor::{Tensor, local_part};
 
 /// The view of a larger tensor is not kept, so that its memory is freed as soon as `apply` replaces it.
 const LARGEST_KEPT_VIEW: usize = 256 << 10;
@@ -49,14 +50,23 @@ pub struct Leaf {
     pub whole: Option<Whole>,
 }
 
+#[derive(Clone)]
 pub struct Whole {
     pub shape: Shape,
     /// The number of the first element that this process has.
     pub first: u64,
 }
 
-/// A `DTensor`'s node and local part, and the fields of its [`Whole`].
-type Distributed<'py> = (String, Bound<'py, PyAny>, Option<(Vec<u64>, u64)>);
+/// What `describe_shard` has said of a `DTensor`. It holds while that has this `_spec` and a local part of this shape.
+struct Distribution {
+    spec: Py<PyAny>,
+    local_shape: Option<Shape>,
+    node: String,
+    whole: Option<Whole>,
+}
+
+/// A `DTensor`'s node, and the fields of its [`Whole`].
+type Described = (String, Option<(Vec<u64>, u64)>);
 
 pub enum Data {
     Host(Pinned),
@@ -85,6 +95,23 @@ pub struct Flat {
     pub sharing: String,
 }
 
+impl OwnBytes for Flat {
+    fn bytes(&self, array: usize) -> &[u8] {
+        match &self.leaves[array].data {
+            Data::Host(array) => array.bytes(),
+            Data::Mirrored(_, room) => &self.mirror.as_ref().map_or(&[][..], Mirror::bytes)[room.clone()],
+        }
+    }
+
+    fn fetch(&self, parts: &[&[u8]]) -> Result<(), UserError> {
+        Ok(self.mirror.as_ref().map_or(Ok(()), |mirror| mirror.fetch(parts))?)
+    }
+
+    fn hash_in_place(&self, blocks: &[u64], parts: &[&[u8]]) -> Result<Option<u64>, UserError> {
+        Ok(self.mirror.as_ref().map_or(Ok(None), |mirror| mirror.hash_in_place(blocks, parts))?)
+    }
+}
+
 /// What is slow to make, and is mostly the same from one reading of a state to the next.
 #[derive(Default)]
 pub struct Memo {
@@ -92,6 +119,8 @@ pub struct Memo {
     views: Vec<Option<(&'static Element, Pinned)>>,
     /// Long strings with their JSON, in the order of the walk. An optimizer's table of tensors is one.
     texts: Vec<(Py<PyString>, String)>,
+    /// By the index of the leaf.
+    distributions: FxHashMap<usize, Distribution>,
     /// The leaves' names, if they were unique as they came.
     unique_names: (String, Vec<Range<usize>>),
 }
@@ -235,9 +264,9 @@ impl<'py> Walk<'_, 'py> {
             self.sequence(r#"{"tuple":["#, tuple.iter(), depth)?;
             self.end_node(value, !value.is_exact_instance_of::<PyTuple>())
         } else if tensor.is_none()
-            && let Some(distributed) = self.describe_shard.call1((value, &self.path))?.extract()?
+            && let Cow::Owned(local) = local_part(value)
         {
-            self.distributed(distributed, depth)
+            self.distributed(value, &local, depth)
         } else {
             let (node, array, original): (String, Bound<'py, PyUntypedArray>, Option<Original<'py>>) =
                 self.portable.call1((value, &self.path))?.extract()?;
@@ -259,12 +288,21 @@ impl<'py> Walk<'_, 'py> {
     }
 
     /// The local part is the leaf. Where it lies depends on the number of processes, so that is no part of the state.
-    fn distributed(&mut self, (node, local, whole): Distributed<'py>, depth: usize) -> PyResult<()> {
+    fn distributed(&mut self, value: &Bound<'py, PyAny>, local: &Bound<'py, PyAny>, depth: usize) -> PyResult<()> {
         let (start, layouts, index) = (self.flat.tree.len(), self.layouts.len(), self.flat.leaves.len());
-        self.value(&local, depth)?;
-        self.flat.tree.replace_range(start.., &node);
+        let (spec, local_shape) = (value.getattr(intern!(value.py(), "_spec"))?, Tensor::of(local).map(|it| it.shape));
+        let holds =
+            |known: &Distribution| known.spec.is(&spec) && local_shape.is_some() && known.local_shape == local_shape;
+        if !self.memo.distributions.get(&index).is_some_and(holds) {
+            let (node, whole): Described = self.describe_shard.call1((value, &self.path))?.extract()?;
+            let whole = whole.map(|(shape, first)| Whole { shape: shape.into(), first });
+            self.memo.distributions.insert(index, Distribution { spec: spec.unbind(), local_shape, node, whole });
+        }
+        self.value(local, depth)?;
+        let Distribution { node, whole, .. } = &self.memo.distributions[&index];
+        self.flat.tree.replace_range(start.., node);
         self.layouts.truncate(layouts);
-        self.flat.leaves[index].whole = whole.map(|(shape, first)| Whole { shape: shape.into(), first });
+        self.flat.leaves[index].whole = whole.clone();
         Ok(())
     }
 

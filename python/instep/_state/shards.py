@@ -15,18 +15,16 @@ _PLACEMENT, _BY_ROWS, _IN_COPIES = "placement", "rows", "copies"
 _NODE = '{{"array":"torch","placement":"{}"}}'
 _HINT = "hint: to shard a job's model, or to stop doing so, begin a new job from `instep export --weights`"
 
-Described = tuple[str, Any, tuple[tuple[int, ...], int] | None]
-"""A node and the local part. If that has only some rows, also the whole shape and the number of its first element."""
+Described = tuple[str, tuple[tuple[int, ...], int] | None]
+"""A node. If the local part has only some rows, also the whole shape and the number of its first element."""
 
 
-def describe(value: Any, name: str) -> Described | None:
-    """For crates/python/src/flatten.rs. Returns `None` unless the value is a `DTensor`."""
-    if not is_distributed(value):
-        return None
+def describe(value: Any, name: str) -> Described:
+    """A `DTensor`, for crates/python/src/flatten.rs."""
     view = View.of(value, name)
     if view.rows is None:
-        return _NODE.format(_IN_COPIES), view.local, None
-    return _NODE.format(_BY_ROWS), view.local, (view.shape, view.elements.start)
+        return _NODE.format(_IN_COPIES), None
+    return _NODE.format(_BY_ROWS), (view.shape, view.elements.start)
 
 
 class Loading:
