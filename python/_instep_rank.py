@@ -18,6 +18,7 @@ _OWN_USE = {
     *("lightning", "lightning_fabric", "lightning_utilities", "pytorch_lightning"),
 }
 """These packages read the rank whatever the program does with it, except in `_DATA_BY_RANK`."""
+_CHECK_OF_GROUPS = "instep.torch._groups.processes"
 _DATA_BY_RANK = {
     ("torch.utils.data.distributed", "__init__"): "DistributedSampler",
     ("accelerate.accelerator", "prepare_data_loader"): "accelerator.prepare(loader)",
@@ -63,7 +64,7 @@ def _note_read() -> None:
         frame = frame.f_back
     module = str(frame.f_globals.get("__name__"))
     place = _DATA_BY_RANK.get((module, frame.f_code.co_name))
-    if place is None and module.partition(".")[0] not in _OWN_USE:
+    if place is None and module.partition(".")[0] not in _OWN_USE and module != _CHECK_OF_GROUPS:
         place = f"{frame.f_code.co_filename}, line {frame.f_lineno}"
     if place is not None:
         _place[:] = os.fsencode(place)[-_PLACE_BYTES:].ljust(_PLACE_BYTES, b"\0")

@@ -77,9 +77,9 @@ def is_reading_the_host():
 
 
 class Event:
-    def record(self, stream):
+    def record(self, stream=None):
         with _lock:
-            self.clock = stream.clock.copy()
+            self.clock = (stream or torch.fake.current_stream()).clock.copy()
 
     def synchronize(self):
         _wait_for(self.clock)

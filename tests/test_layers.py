@@ -99,6 +99,7 @@ PYTHON_LAYERS = [
     ["torch/_adamw"],
     ["torch/_program"],
     ["torch/_devices"],
+    ["torch/_groups"],
     ["torch/_sampling"],
     ["torch/_attributes"],
     ["torch/_state", "torch/_format_4"],

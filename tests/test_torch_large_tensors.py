@@ -4,7 +4,7 @@ import pytest
 import torch
 
 import instep.torch
-from instep.torch._update.results import clip
+from instep.torch._update.clipping import clip
 
 ELEMENTS = (3 << 20) + 5
 

@@ -3,6 +3,8 @@
 //! A plain gradient in host memory is counted, checksummed and submitted without any Python. The rules are explained in
 //! `python/instep/torch/_gradients/checks.py`, which is called back for everything else.
 
+use std::sync::OnceLock;
+
 use instep_worker::{DType, Op};
 use parking_lot::Mutex;
 use pyo3::intern;
@@ -10,7 +12,7 @@ use pyo3::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::array::Element;
-use crate::error::exception;
+use crate::error::{exception, misuse};
 use crate::floats::Checksum;
 use crate::job::{LONG_COPY_BYTES, Worker};
 use crate::step::Submitter;
@@ -95,12 +97,17 @@ impl Table {
 /// The gradients that were edited, and the checksums that only Python can compare.
 type Edits = (Vec<usize>, Vec<(usize, Py<PyAny>)>);
 
+/// A sharded gradient's whole shape, and the start and the end of this process's elements.
+type Part = (Vec<u64>, u64, u64);
+
 #[pyclass(frozen, module = "instep._native")]
 pub struct Hooks {
     parameters: Vec<Parameter>,
     /// `None` if each gradient is sent in its own type.
     wire: Option<&'static Element>,
     reports_passes: bool,
+    /// Only in a group, where any gradient that is not among them goes to Python to be reduced.
+    parts: OnceLock<FxHashMap<usize, Part>>,
     table: Mutex<Table>,
 }
 
@@ -120,7 +127,17 @@ impl Hooks {
             is_unpredictable: vec![false; parameters.len()],
             ..Table::default()
         };
-        Self { parameters, wire: wire.as_ref().and_then(Element::described_by), reports_passes, table: table.into() }
+        Self {
+            parameters,
+            wire: wire.as_ref().and_then(Element::described_by),
+            reports_passes,
+            parts: OnceLock::new(),
+            table: table.into(),
+        }
+    }
+
+    fn send_parts(&self, parts: FxHashMap<usize, Part>) {
+        self.parts.get_or_init(|| parts);
     }
 
     fn begin(&self, step: Py<Submitter>, samples: usize, may_go_early: bool) {
@@ -266,10 +283,14 @@ impl Hooks {
         gradient: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Option<Checksum>> {
         let py = step.py();
-        let counts =
-            step.getattr(intern!(py, "_weight"))?.is_truthy()? && step.getattr(intern!(py, "samples"))?.is_truthy()?;
+        let has = |attribute| step.getattr(attribute)?.is_truthy();
+        let goes_as_it_is = match self.parts.get() {
+            // A shard has the group's mean, whatever this process weighs.
+            Some(parts) => parts.contains_key(&index),
+            None => has(intern!(py, "_weight"))? && has(intern!(py, "samples"))?,
+        };
         let Submitter { job, ticket } = step.get();
-        if let Some(gradient) = gradient.filter(|_| counts)
+        if let Some(gradient) = gradient.filter(|_| goes_as_it_is)
             && let Some(checksum) = job.get().with_worker(py, *ticket, |worker| self.submit(worker, index, gradient))?
         {
             return Ok(Some(checksum));
@@ -279,12 +300,18 @@ impl Hooks {
 
     /// `None` if the gradient must be converted first.
     fn submit(&self, worker: &mut Worker, index: usize, gradient: &Bound<'_, PyAny>) -> PyResult<Option<Checksum>> {
-        let (py, name) = (gradient.py(), &self.parameters[index].name);
+        let (py, name, gradient) = (gradient.py(), &self.parameters[index].name, &*local_part(gradient));
         let Some(tensor) = Tensor::plain_on_host(gradient) else { return Ok(None) };
         let fits_the_wire = self.wire.is_none_or(|wire| std::ptr::eq(wire, tensor.element));
         let Some(dtype) = tensor.element.combinable.filter(|_| fits_the_wire) else { return Ok(None) };
-        let (reserved, room) =
-            worker.reserve(name, dtype, &tensor.shape, Op::SampleMean).map_err(|error| exception(py, error))?;
+        let (reserved, room) = match self.parts.get().and_then(|parts| parts.get(&index)) {
+            Some((shape, start, end)) => worker.reserve_part(name, dtype, shape, Op::SampleMean, *start..*end),
+            None => worker.reserve(name, dtype, &tensor.shape, Op::SampleMean),
+        }
+        .map_err(|error| exception(py, error))?;
+        if room.len() != tensor.len() {
+            return Err(misuse(format!("{name:?} has another shape than its parameter's shard")));
+        }
         // SAFETY: it is plain, and no Python code runs unless its storage is held.
         let mut copy = || Checksum::of(dtype, unsafe { tensor.bytes() }, room);
         let checksum = if tensor.len() < LONG_COPY_BYTES {

@@ -191,13 +191,13 @@ class Leftovers:
         if type(first) in _PLAIN and value == first:
             self._first[attribute] = value
             return False
-        kind = type(self._modules[attribute.module])
+        kind = _class_of(self._modules[attribute.module])
         return not (is_library(kind.__module__) and attribute.name in self._caches_of_libraries)
 
     @functools.cached_property
     def _caches_of_libraries(self) -> set[str]:
         """What the forward pass of an installed package assigns is that package's business, and not the program's."""
-        classes = {type(module) for module in self._modules if is_library(type(module).__module__)}
+        classes = {kind for kind in map(_class_of, self._modules) if is_library(kind.__module__)}
         return {
             instruction.argval
             for function in reachable(classes, ["forward"])
@@ -280,6 +280,11 @@ class _Trap:
             delattr(self._kind, self._name)
             if self._own is not _ABSENT:
                 setattr(self._kind, self._name, self._own)
+
+
+def _class_of(module: torch.nn.Module) -> type:
+    """FSDP gives a module a subclass of its own making."""
+    return next(kind for kind in type(module).__mro__ if not kind.__module__.startswith("torch.distributed.fsdp."))
 
 
 def _is_trap(value: object) -> bool:

@@ -1,7 +1,7 @@
 """Refuses a program's own collectives while it is in a job, since its process group has no other worker in it.
 
 A group of one gives the right answer where each worker has everything: in an evaluation, and in the optimizer's step.
-See journal/scripts-from-ddp.md.
+See journal/scripts-from-ddp.md. In a worker of several processes, `_groups/sums.py` says what `apply` may call.
 """
 
 import contextlib
@@ -16,9 +16,12 @@ import torch
 
 from ..._errors import UsageError
 from ..._native import note_wrong_arguments
+from .._groups import sums
+from .._groups.processes import processes
 
 _WITHOUT_DATA = {"barrier", "monitored_barrier_", "check_for_nan"}
 _OWN_USE = (
+    *("torch.distributed.fsdp.", "torch.distributed.tensor.", "instep.torch._groups."),
     *("torch.nn.parallel.", "torch.autograd.graph.", "torch.distributed.checkpoint."),
     *("accelerate.data_loader.", "accelerate.utils.random.", "transformers.", "torchmetrics."),
     *("lightning.", "lightning_fabric.", "pytorch_lightning."),
@@ -26,18 +29,6 @@ _OWN_USE = (
 """These modules call collectives whatever the program asks for. `DistributedDataParallel` does so in `backward`."""
 _PASSING_ON = "torch.", "accelerate.", "typing_extensions.", "warnings.", "instep."
 """The other modules of these call them for their own caller."""
-
-
-def check_is_one_process() -> None:
-    """Raises `UsageError` if the default process group has others in it."""
-    if torch.distributed.is_available() and torch.distributed.is_initialized():
-        if (size := torch.distributed.get_world_size()) > 1:
-            note_wrong_arguments()
-            raise UsageError(
-                f"this worker is in a torch.distributed group of {size} processes. The job gives every worker the same "
-                "model, which would overwrite shards, and the group would not survive the loss of a worker\n"
-                "hint: take init_process_group() out, and give each worker the whole model"
-            )
 
 
 def check_has_no_synced_batch_norm(model: torch.nn.Module) -> None:
@@ -59,6 +50,7 @@ class Collectives:
         self._assumed_evaluating: str | None = None
         """A call since the last gradients that was allowed because the model was not in training mode."""
         self._permits = 0
+        self._orders_sums = False
         self._undo = contextlib.ExitStack()
 
     def watch(self) -> None:
@@ -85,6 +77,15 @@ class Collectives:
         finally:
             self._permits -= 1
 
+    @contextlib.contextmanager
+    def in_apply(self) -> Iterator[None]:
+        self._orders_sums = processes() > 1
+        try:
+            with self.allowed():
+                yield
+        finally:
+            self._orders_sums = False
+
     def _watch_pytorch(self) -> None:
         """Every way to call a collective, be it functional or compiled, ends in an operator of `c10d`."""
         library: Any = torch.library.Library("c10d", "IMPL")  # type: ignore[no-untyped-call]
@@ -95,6 +96,8 @@ class Collectives:
             library.impl(name, kernel, "BackendSelect", with_keyset=True)
 
     def _dispatch(self, name: str, keys: Any, *args: Any, **options: Any) -> Any:
+        if self._orders_sums and sums.depends_on_order(args):
+            return sums.in_order(name, args)
         self._check(f"torch.distributed's {name.strip('_')}")
         operator = getattr(torch.ops.c10d, name).default
         return operator.redispatch(keys.remove(torch._C.DispatchKey.BackendSelect), *args, **options)

@@ -452,7 +452,9 @@ def fits_a_tensor(array: Array) -> bool:
 def _places(parameter: torch.Tensor, everything: Sequence[torch.Tensor]) -> dict[tuple[int, ...], slice | None]:
     """The shapes that an average may have. For each vector of many parameters, where this one is in it."""
     places: dict[tuple[int, ...], slice | None] = {}
-    for listed in everything, [each for each in everything if each.requires_grad]:
+    # The local part of a sharded parameter requires no gradient itself.
+    trained = [each for each in everything if each.requires_grad] if parameter.requires_grad else everything
+    for listed in everything, trained:
         start = sum(each.numel() for each in takewhile(lambda each: each is not parameter, listed))
         places[(sum(each.numel() for each in listed),)] = slice(start, start + parameter.numel())
     return places | {parameter.shape: None}

@@ -20,6 +20,9 @@ _BUCKET_BYTES = 32 << 20
 _MOST_CLONED_BYTES = 512 << 20
 """Beyond this, the device's computation waits for the copies to the host. The loop's thread doesn't."""
 
+Part = tuple[torch.Size, range]
+"""In a group: the whole shape, and the elements that this process sends."""
+
 
 class _Copy(NamedTuple):
     address: int
@@ -59,14 +62,29 @@ class Sender:
         self._devices: set[torch.device] = set()
         """Those that have been given copies since all had ended."""
 
-    def send(self, step: Step, name: str, tensor: torch.Tensor, op: Op, dtype: torch.dtype | None = None) -> None:
+    def send(
+        self,
+        step: Step,
+        name: str,
+        tensor: torch.Tensor,
+        op: Op,
+        dtype: torch.dtype | None = None,
+        part: Part | None = None,
+    ) -> None:
         """The tensor may be changed as soon as this returns."""
         dtype, device = dtype or tensor.dtype, tensor.device
-        if not has_streams(device) or type(tensor) is not torch.Tensor:
-            step.submit(name, from_torch(tensor if tensor.dtype == dtype else tensor.to(dtype), name), op)
+        shape, elements = part or (tensor.shape, None)
+        if has_streams(device) and type(tensor) is torch.Tensor:
+            with self._lock:
+                self._fill(step, step.buffer(name, shape, dtype, op, part=elements), tensor.detach(), dtype)
             return
-        with self._lock:
-            self._fill(step, step.buffer(name, tensor.shape, dtype, op), tensor.detach(), dtype)
+        array = from_torch(tensor if tensor.dtype == dtype else tensor.to(dtype), name)
+        if part is None:
+            step.submit(name, array, op)
+        else:
+            buffer = step.buffer(name, shape, dtype, op, part=elements)
+            np.copyto(buffer.array, array.reshape(-1))
+            buffer.submit()
 
     def _fill(self, step: Step, buffer: Buffer, tensor: torch.Tensor, dtype: torch.dtype) -> None:
         """Writes the tensor's elements into the buffer, and submits that once they are there."""

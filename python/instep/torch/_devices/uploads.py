@@ -7,6 +7,7 @@ from typing import Any, NamedTuple
 import torch
 
 from ..._arrays.tensors import Array
+from ..._arrays.view import View, is_distributed, local_part, with_local_part
 from .._program.wire import gradient_type
 from .backends import backend_of, has_streams, note_step, spare_bytes, stream_for
 from .pinning import PinnedMemory
@@ -21,7 +22,11 @@ class _Preview(NamedTuple):
 
 
 def is_uploaded(parameter: torch.Tensor) -> bool:
-    return type(parameter) is torch.nn.Parameter and has_streams(parameter.device)
+    return (type(parameter) is torch.nn.Parameter or is_distributed(parameter)) and has_streams(parameter.device)
+
+
+def type_of(result: Array) -> torch.dtype:
+    return getattr(torch, result.dtype.type.__name__)  # type: ignore[no-any-return]
 
 
 class Uploader:
@@ -33,6 +38,7 @@ class Uploader:
     def __init__(self, parameters: Mapping[str, torch.Tensor]) -> None:
         """The keys are the names of the parameters' results."""
         self._parameters = parameters
+        self._first_elements = {id(it): View.of(it, name).elements.start for name, it in parameters.items()}
         self._heap = PinnedMemory()
         self._previews: dict[str, _Preview] = {}
         self.forget_previews = self._previews.clear
@@ -49,12 +55,12 @@ class Uploader:
             parameter, wire = self._parameters.get(name), getattr(torch, type_name)
             if parameter is None or not is_uploaded(parameter) or size != parameter.numel() * wire.itemsize:
                 continue
-            device = parameter.device
+            device, own = parameter.device, local_part(parameter)
             if device not in self._room:
                 self._room[device] = spare_bytes(device)
-            if self._room[device] < parameter.nbytes + size:
+            if self._room[device] < own.nbytes + own.numel() * wire.itemsize:
                 continue
-            self._room[device] -= parameter.nbytes
+            self._room[device] -= own.nbytes
             with (
                 contextlib.suppress(torch.cuda.OutOfMemoryError),
                 torch.inference_mode(False),
@@ -70,17 +76,22 @@ class Uploader:
             stream.wait_stream(stream_for("results", device))
             if not is_replayed:
                 note_step(device)
-        gradients = []
-        for name, parameter, result in zip(names, parameters, results, strict=True):
-            address, preview = result.ctypes.data, self._previews.pop(name, None)
-            if preview is not None and preview.address == address:
-                preview.gradient.record_stream(streams[parameter.device])
-                gradients.append(preview.gradient)
-            else:
-                gradients.append(self._upload(parameter, address, getattr(torch, result.dtype.type.__name__)))
+        gradients = self._gradients(names, results)
         self._previews.clear()
         self._room.clear()
         self._uploaded = [stream.record_event() for stream in streams.values()]
+        return gradients
+
+    def _gradients(self, names: Sequence[str], results: Sequence[Array]) -> list[torch.Tensor]:
+        gradients = []
+        for name, result in zip(names, results, strict=True):
+            parameter, address, preview = self._parameters[name], result.ctypes.data, self._previews.pop(name, None)
+            if preview is not None and preview.address == address:
+                gradient = preview.gradient
+                gradient.record_stream(backend_of(gradient.device).current_stream(gradient.device))
+            else:
+                gradient = self._upload(parameter, address, type_of(result))
+            gradients.append(with_local_part(parameter, gradient))
         return gradients
 
     def wait(self) -> None:
@@ -97,8 +108,10 @@ class Uploader:
         self._heap.close()
 
     def _upload(self, parameter: torch.Tensor, address: int, wire: torch.dtype) -> torch.Tensor:
-        arrived = torch.empty(parameter.shape, dtype=wire, device=parameter.device)
-        self._heap.read(address, arrived)
-        if wire == gradient_type(parameter) and arrived.stride() == parameter.stride():
+        """The local part of the gradient whose whole result is at this address."""
+        own = local_part(parameter)
+        arrived = torch.empty(own.shape, dtype=wire, device=own.device)
+        self._heap.read(address + self._first_elements[id(parameter)] * wire.itemsize, arrived)
+        if wire == gradient_type(parameter) and arrived.stride() == own.stride():
             return arrived
-        return torch.empty_like(parameter, dtype=gradient_type(parameter)).copy_(arrived)
+        return torch.empty_like(own, dtype=gradient_type(parameter)).copy_(arrived)

@@ -17,15 +17,15 @@ import torch
 from torch.utils.hooks import RemovableHandle
 
 from ..._arrays.tensors import Array, numpy_dtype
-from ..._arrays.view import local_part
+from ..._arrays.view import is_distributed, local_part
 from ..._errors import UsageError
 from ..._native import Hooks
 from ..._step import Step
 from .._checks.accumulation import Accumulation
 from .._checks.graphs import DroppedGradients
 from .._checks.passes import Passes
-from .._checks.process_groups import check_is_one_process
 from .._checks.scaling import Scaling
+from .._groups.processes import check_process_group
 from .._program.optimizers import check_is_real
 from .._program.wire import GRADIENT
 from .._update.optimized_model import Trained
@@ -53,6 +53,7 @@ class Gradients:
         self._checks_passes = self._has_several_optimizers and not shared_losses
         self._may_share_passes = shared_losses is not None
         self._model = training.model
+        self._sharding = training.sharding
         self._was_training = False
         self._late_modes: set[bool] = set()
         """The model's `training` in each backward pass since `check`."""
@@ -76,6 +77,13 @@ class Gradients:
         for index, parameter in enumerate(self._parameters):
             if parameter.is_floating_point():
                 self._add_hooks(index, parameter)
+        self._sharded = [index for index, each in enumerate(self._parameters) if is_distributed(each)]
+        self._sharding.watch(self._before_sharded_pass)
+
+    def _before_sharded_pass(self) -> None:
+        """FSDP adds to a gradient without calling the parameter's hook first."""
+        for index in self._sharded:
+            self._hooks.before_pass(index, None)
 
     def _add_hooks(self, index: int, parameter: Any) -> None:
         """A frozen parameter is thawed for this, since the loop may thaw it in the middle of any step."""
@@ -89,6 +97,7 @@ class Gradients:
         self.discard()
         self._dropped.begin_step()
         self._scaling.begin_step()
+        self._sharding.begin_attempt(step)
         if self._has_several_optimizers:
             self._began_frozen = {index for index, each in enumerate(self._parameters) if not each.requires_grad}
         self._samples = samples
@@ -98,6 +107,7 @@ class Gradients:
         """Forgets the step, so that nothing of it is counted in another."""
         self._samples = self._find_edited = None
         self._hooks.discard()
+        self._sharding.discard()
         self._late_modes.clear()
         self._passes.end_step()
         self._changed_between_passes.clear()
@@ -126,7 +136,8 @@ class Gradients:
 
     def check(self, samples: int, weight: float) -> bool:
         """Raises `UsageError` for the gradients of a mistaken loop. Returns whether the step must be computed again."""
-        check_is_one_process()
+        check_process_group()
+        self._sharding.check_step()
         find_edited, self._find_edited = self._find_edited, None
         edited = find_edited() if find_edited else self._edited(self._indices)
         if self.used().any():
@@ -135,7 +146,7 @@ class Gradients:
             self._dropped.keep(of_any_size=False)
         else:
             self._dropped.check()
-        self._check(edited, {samples, weight})
+        self._check(edited, self._own_divisors(samples, weight))
         self._was_training = self._model.training
         is_any_stale = self._hooks.learn(samples, edited)
         return is_any_stale or self._is_any_unjudged or any(map(self._is_unjudged, edited))
@@ -162,6 +173,10 @@ class Gradients:
         gradient = self._parameters[index].grad
         assert gradient is not None
         return gradient
+
+    def _own_divisors(self, *counts: float) -> set[float]:
+        """A shard's gradient is already the group's, so no process may divide it by a count of its own."""
+        return set() if self._sharding.spans_processes else set(counts)
 
     def _is_cleared(self, edited: int) -> bool:
         gradient = self._parameters[edited].grad
@@ -231,7 +246,7 @@ class Gradients:
             # From now on it gets a checksum in every pass.
             self._hooks.note_unpredictable(index)
             checksum, firings = self._hooks.checksum(index), self._hooks.firings()[index]
-            divisors = {self._samples, (firings + 1) / firings, *range(2, firings + 1)}
+            divisors = {*self._own_divisors(self._samples), (firings + 1) / firings, *range(2, firings + 1)}
             if checksum is None:
                 self._is_any_unjudged = True
             elif not self._is_only_divided(index, checksum, divisors):

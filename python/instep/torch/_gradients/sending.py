@@ -12,6 +12,7 @@ import torch
 
 from ..._arrays.view import local_part
 from ..._step import Step
+from .._groups.fsdp import weight_in_group
 from .._program.optimizers import check_is_real
 from .._program.wire import GRADIENT, USED, gradient_type
 from .._update.replica import Training
@@ -56,14 +57,19 @@ class SentGradients(Gradients):
         if self._redoing:
             step.abort()
         used = self.used()
-        is_due = used | self._usage.recent(step.number)
+        is_due = (used | self._usage.recent(step.number)).tolist()
         self._step = step
-        self._hooks.send(step, [it for it in self._hooks.unsent() if self._parameters[it].requires_grad or is_due[it]])
+        self._send_the_rest(
+            step, [bool(due) or it.requires_grad for due, it in zip(is_due, self._parameters, strict=True)]
+        )
         rows = [used * _counts(step), self._freezing.to_submit(step.number), *self.pass_rows()]
         step.submit(USED, np.vstack(rows), "max")
         self._sender.finish()
         self._results.keep_spares()
         self.discard()
+
+    def _send_the_rest(self, step: Step, is_due: list[bool]) -> None:
+        self._hooks.send(step, [index for index in self._hooks.unsent() if is_due[index]])
 
     def convert_and_send(self, index: int) -> None:
         step, name, parameter = self._step, self._names[index], self._parameters[index]
@@ -76,4 +82,4 @@ class SentGradients(Gradients):
 
 
 def _counts(step: Step) -> bool:
-    return step.weight > 0 and bool(step.samples)
+    return weight_in_group(step) > 0

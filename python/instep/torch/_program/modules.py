@@ -2,6 +2,7 @@
 
 import copy
 from collections import OrderedDict
+from collections.abc import Callable
 from typing import Any
 
 import torch
@@ -16,13 +17,17 @@ class ModuleTree:
     _tables: list[Any]
     _version: int | None
 
-    def __init__(self, model: torch.nn.Module) -> None:
+    def __init__(self, model: torch.nn.Module, reshard: Callable[[], None] | None = None) -> None:
+        """While FSDP has gathered a module, that has other parameters. `reshard` gives it back its own."""
         self.model = model
+        self._reshard = reshard
         self._watch = Watch(ignores_numbers=False)
         self._read()
 
     def current(self) -> "ModuleTree":
         """Lists everything again if a module, a parameter or a buffer has been added, removed or replaced."""
+        if self._reshard is not None:
+            self._reshard()
         version = version_of_dicts(self._tables)
         if not self._is_watched or ((version is None or version != self._version) and self._watch.changed()):
             self._read()
@@ -63,7 +68,9 @@ class ModuleTree:
         }
         hooks = [table for it in self.modules.values() for table in (it._state_dict_hooks, it._state_dict_pre_hooks)]
         self._saves_plainly = not (
-            any(hooks) or self.with_extra_state or any(map(_saves_itself, self.modules.values()))
+            any(not _only_reshards(hook) for table in hooks for hook in table.values())
+            or self.with_extra_state
+            or any(map(_saves_itself, self.modules.values()))
         )
         tables = [table for it in self.modules.values() for table in (it._modules, it._parameters, it._buffers)]
         # A scripted module keeps its tables in native code.
@@ -105,6 +112,10 @@ def _copied(state: dict[str, Any]) -> dict[str, Any]:
     copied = state.copy()
     vars(copied).update(vars(state))
     return copied
+
+
+def _only_reshards(hook: object) -> bool:
+    return str(getattr(hook, "__module__", "")).startswith("torch.distributed.fsdp.")
 
 
 def _saves_itself(module: torch.nn.Module) -> bool:

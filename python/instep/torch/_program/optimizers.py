@@ -8,6 +8,7 @@ import torch
 from torch.amp.grad_scaler import GradScaler
 from torch.optim.lr_scheduler import LRScheduler, ReduceLROnPlateau
 
+from ..._arrays.view import is_distributed
 from ..._errors import StateMismatch, UnsupportedType, UsageError
 from .._adamw.optimizer import AdamW
 
@@ -87,6 +88,9 @@ def check_can_step(
         is_half = any(each.dtype == torch.float16 and each.requires_grad for each in parameters_of(optimizer))
         if is_half and scaler is not None and scaler.is_enabled():
             raise UsageError("a GradScaler can't unscale float16 gradients: keep the model in float32, under autocast")
+        is_mixed = len(set(map(is_distributed, parameters_of(optimizer)))) > 1
+        if is_mixed and scaler is not None and scaler.is_enabled():
+            raise UsageError("a GradScaler can't unscale sharded and plain gradients together: shard the root too")
     for scheduler in schedulers:
         if needs_arguments((kind := type(scheduler)).step):
             raise UsageError(f"{kind.__name__}.step needs arguments: put it in extra_state=, and step it in on_apply=")

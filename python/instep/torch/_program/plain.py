@@ -1,4 +1,4 @@
-"""The model without the wrappers that only rename its tensors, and the refusal of sharded training.
+"""The model without the wrappers that only rename its tensors, and the refusal of other sharding than FSDP2's.
 
 `torch.compile` puts `_orig_mod.` into every name, and `DistributedDataParallel` puts `module.` there. The job uses the
 names without them, so that a run may add or drop either.
@@ -10,28 +10,33 @@ from typing import Any
 
 import torch
 
+from ..._arrays.view import is_distributed
 from ..._errors import UsageError
 
 _ORIGINAL = "_instep_original"
 _SHARDED = {
-    "torch.distributed.fsdp": "FSDP",
-    "torch.distributed._composable.fsdp": "FSDP",
+    "torch.distributed.fsdp.fully_sharded_data_parallel": "FullyShardedDataParallel, the first version of FSDP,",
     "torch.distributed.optim.zero_redundancy_optimizer": "ZeRO",
     "deepspeed.runtime": "DeepSpeed's ZeRO",
-    "torch.distributed.tensor": "DTensor, as FSDP and tensor parallelism use it,",
-    "torch.distributed._tensor": "DTensor, as FSDP and tensor parallelism use it,",
 }
 """By the start of the name of the module that defines a class."""
 
 
 def sharding_error(what: str) -> UsageError:
     return UsageError(
-        f"{what} is not supported: every worker must hold the whole model and optimizer, so that any may be lost\n"
-        "hint: train without it. To save memory, use activation checkpointing, smaller micro-batches or LoRA"
+        f"{what} is not supported\nhint: to shard a model among the GPUs of a host, use fully_shard() in a loop of "
+        "instep.torch.join(), without local_steps=, and start it with `instep run --processes K`. Or save memory by "
+        "activation checkpointing, smaller micro-batches or LoRA"
     )
 
 
-def check_not_sharded(model: torch.nn.Module, optimizers: Sequence[object]) -> None:
+def check_not_sharded(model: torch.nn.Module, where: str) -> None:
+    """For DiLoCo and the trainers."""
+    if any(map(is_distributed, model.parameters())):
+        raise sharding_error(f"FSDP or tensor parallelism {where}")
+
+
+def check_has_no_other_sharding(model: torch.nn.Module, optimizers: Sequence[object]) -> None:
     inner = [getattr(each, "optimizer", None) for each in optimizers]
     for kind in dict.fromkeys(map(type, [*model.modules(), *optimizers, *inner, *model.parameters()])):
         for prefix, what in _SHARDED.items():
@@ -44,9 +49,9 @@ def plain_model(model: torch.nn.Module) -> torch.nn.Module:
     inner: Any = model
     if isinstance(model, getattr(sys.modules.get("torch._dynamo.eval_frame"), "OptimizedModule", ())):
         return plain_model(inner._orig_mod)
-    # Accelerate wraps every model so, for the group of one that `instep run` describes.
-    if isinstance(model, torch.nn.parallel.DistributedDataParallel) and inner.process_group.size() == 1:
-        model.require_backward_grad_sync = False
+    # Accelerate wraps every model so, for the group that `instep run` describes. The job combines the gradients.
+    if isinstance(model, torch.nn.parallel.DistributedDataParallel):
+        model.require_backward_grad_sync = model.require_forward_param_sync = False
         # With `static_graph`, the first backward pass would synchronise all the same, and fail.
         model._static_graph_delay_allreduce_enqueued = True
         return plain_model(model.module)

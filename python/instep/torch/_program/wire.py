@@ -28,6 +28,8 @@ HOLDS_SCHEDULE = "torch/holds_schedule"
 """Only in a step that leaves schedulers as they are if it is skipped: one flag for all of them, or one for each."""
 DEVICES = "torch/devices"
 """Only if the model is on an accelerator: the step records where the tensors lie. Steps of 0.2.0 lack it."""
+SHARDED_OVER = "torch/sharded over "
+"""Only with a sharded model. It is empty, and its name ends with the number of processes in a group."""
 AMENDMENT = "torch/amendment"
 """Only in a step that changes what the job saves. See `_state/amendments.py`."""
 

@@ -13,8 +13,10 @@ import numpy as np
 import torch
 
 from ..._arrays.tensors import Array, from_torch, numpy_dtype, to_torch
+from ..._arrays.view import is_distributed
 from ..._errors import MismatchError, Refused, StateMismatch
 from ..._step import Step
+from .._groups.processes import process, refusal
 from .._program.wire import AMENDMENT
 
 _HEADER = "header"
@@ -55,9 +57,16 @@ class Amendment:
 
 def submit(step: Step, amendment: Amendment, steps_since_load: int, what: str) -> bool:
     """Sends that of the member whose new parts have seen the most steps. Returns `False` if the step is refused."""
+    if sharded := [name for name, value in amendment.arrays.items() if is_distributed(value)]:
+        raise refusal(
+            f"{min(sharded)} is sharded, and a job can't gain such a part after its first step\n"
+            "hint: begin a new job from `instep export --weights`"
+        )
     try:
-        counts = step.all_gather(f"{AMENDMENT}/steps", np.array([steps_since_load])).wait()
-        is_chosen = counts.argmax() == step.membership.rank
+        # A group's first process speaks for it.
+        own = np.array([] if process() else [steps_since_load], np.int64)
+        counts = step.all_gather(f"{AMENDMENT}/steps", own).wait()
+        is_chosen = counts.argmax() == step.membership.rank and not process()
         step.all_gather(AMENDMENT, amendment.pack() if is_chosen else np.empty(0, np.int64))
     except Refused:
         return False

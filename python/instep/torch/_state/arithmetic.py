@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import numpy as np
 import torch
 
-from ..._errors import StateMismatch, UsageError
+from ..._errors import StateMismatch, UsageError, changed_state
 from ..._native import note_wrong_arguments
 from .._adamw.norm import clip_exactly
 from .._adamw.optimizer import AdamW
@@ -103,7 +103,7 @@ class Arithmetic:
         self._jobs = state
 
     @contextlib.contextmanager
-    def as_the_job(self, step: int) -> Iterator[None]:
+    def as_the_job(self, step: int, *, may_draw: bool = True) -> Iterator[None]:
         """Switches to the job's settings and to this step's random numbers, and afterwards back to the loop's own."""
         with contextlib.ExitStack() as undo:
             for name, setting in self._settings.items():
@@ -115,7 +115,14 @@ class Arithmetic:
             for generator in generators_of(self._device):
                 undo.callback(generator.set_state, generator.get_state())
                 generator.manual_seed(int.from_bytes(digest, "little"))
+            seeded = [] if may_draw else [(each, each.get_state()) for each in generators_of(self._device)]
             yield
+            if not all(torch.equal(generator.get_state(), state) for generator, state in seeded):
+                raise changed_state(
+                    f"the optimizer or on_apply has drawn random numbers in step {step}. Every process draws the same, "
+                    "so all shards of a tensor would get the same noise\nhint: with a sharded model, draw whole "
+                    "tensors from a torch.Generator in extra_state=, and use each process's rows of them"
+                )
 
 
 def uncompiled(function: Callable[..., None]) -> Callable[..., None]:

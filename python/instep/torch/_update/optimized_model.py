@@ -14,6 +14,7 @@ from ..._sampling.board import board
 from .._checks.guard import Guard
 from .._checks.leftovers import Leftovers
 from .._checks.process_groups import Collectives
+from .._groups.fsdp import Sharding
 from .._program.modules import ModuleTree
 from .._program.optimizers import check_can_step, inner_optimizers, layers_of, optimized, parameters_of
 from .._program.plain import original_of
@@ -34,8 +35,11 @@ class Trained:
     guard: Guard
     _wrappers: dict[str, Wrapper]
 
-    def __init__(self, model: torch.nn.Module, stepping: Stepping, local: Local) -> None:
+    def __init__(
+        self, model: torch.nn.Module, stepping: Stepping, local: Local, sharding: Sharding | None = None
+    ) -> None:
         self.model = model
+        self.sharding = sharding or Sharding(model)
         self.optimizers = list(map(unwrapped, stepping.optimizers))
         self._schedulers = list(map(unwrapped, stepping.schedulers))
         holds = [holds_in_skipped_steps(each, stepping.scaler) for each in stepping.schedulers]
@@ -55,7 +59,7 @@ class Trained:
         if self.scaler is not None:
             # A scaler sets itself up on first use, and a joiner replays steps before it has computed any.
             self.scaler.scale(torch.zeros((), device=self._device))
-        self._tree = ModuleTree(model)
+        self._tree = ModuleTree(model, self.sharding.reshard)
         self._pruned = [module for module in model.modules() if _pruning_hooks(module)]
         self.buffers = Buffers(self._tree)
         self.usage = Usage(len(self.parameters))
@@ -68,6 +72,7 @@ class Trained:
 
     def close(self) -> None:
         self.collectives.close()
+        self.sharding.close()
         self.leftovers.close()
         for wrapper in self._wrappers.values():
             wrapper.close()

@@ -23,6 +23,7 @@ from .._devices import device_state
 from .._devices.placement import Devices
 from .._devices.transfers import Sender
 from .._format_4 import Format4, Program
+from .._groups.fsdp import Sharding
 from .._program.optimizers import Order, are_portable, is_stock
 from .._program.schedulers import check_all_are_saved, is_scheduler, step_scheduler
 from .._program.trees import by_name
@@ -53,6 +54,7 @@ class Training(Trained):
         on_apply: Callable[[Update], object] | None,
         local: Sequence[object] = (),
         start_step: int = 0,
+        sharding: Sharding | None = None,
     ) -> None:
         optimizers, schedulers, scaler = stepping.optimizers, stepping.schedulers, stepping.scaler
         declared = Local(local)
@@ -60,7 +62,8 @@ class Training(Trained):
         self._instep_owners = [model, *optimizers]
         self._instep_has_guard = True
         self._instep_device_reader = device_state
-        super().__init__(model, stepping, declared)
+        super().__init__(model, stepping, declared, sharding)
+        self._instep_is_sharded = self.sharding.spans_processes
         self.results = Results(self.parameters)
         self._instep_uploader = self.results.uploader
         self._on_apply = on_apply
@@ -181,7 +184,8 @@ class Training(Trained):
 
     def apply(self, update: Update) -> None:
         self.may_have_compiled = UNCOMPILED not in update
-        with self.leftovers.hidden(), self.collectives.allowed():
+        self.sharding.begin_apply(update)
+        with self.leftovers.hidden(), self.collectives.in_apply():
             if self.may_have_compiled:
                 self._apply(update)
             else:
@@ -196,7 +200,8 @@ class Training(Trained):
         is_format_4 = self.state.is_format_4 = LEFT not in update
         # The first steps may be skipped, while a scaler backs off.
         is_first = is_amended or not self.usage.has_stepped
-        with self._arithmetic.as_the_job(update.step), self.averages.applying(), self.leftovers.with_hint():
+        arithmetic = self._arithmetic.as_the_job(update.step, may_draw=not self.sharding.spans_processes)
+        with arithmetic, self.averages.applying(), self.leftovers.with_hint():
             scaler = self._take_results(update)
             with self._outside.watching(update.step), self.freezing.watching() as changed_flags:
                 varying = self._optimize(update, is_first=is_first)

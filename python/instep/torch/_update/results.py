@@ -10,10 +10,13 @@ from typing import Any
 import torch
 
 from ..._arrays.tensors import Array
+from ..._arrays.view import View, is_distributed, local_part, with_local_part
 from ..._errors import UsageError
 from ..._replica import Update
 from .._devices.transfers import fill
 from .._devices.uploads import Uploader, is_uploaded
+from .._groups.gathering import GatheringUploader
+from .._groups.processes import processes
 from .._program.wire import GRADIENT, gradient_type
 
 _GRADIENT = operator.attrgetter("grad")
@@ -37,8 +40,10 @@ class Results:
     def __init__(self, parameters: Mapping[str, torch.nn.Parameter]) -> None:
         self._names = [GRADIENT + name for name in parameters]
         self._parameters = list(parameters.values())
+        self._shards = {id(it): View.of(it, name) for name, it in parameters.items() if is_distributed(it)}
         has_device = any(map(is_uploaded, self._parameters))
-        self.uploader = Uploader(dict(zip(self._names, self._parameters, strict=True))) if has_device else None
+        kind = GatheringUploader if processes() > 1 else Uploader
+        self.uploader = kind(dict(zip(self._names, self._parameters, strict=True))) if has_device else None
         self._large = [it for it in self._parameters if it.is_cpu and it.numel() * it.itemsize >= _LARGE_BYTES]
         self._spares: dict[int, torch.UntypedStorage] = {}
         if any(it.is_cpu for it in self._parameters):
@@ -56,13 +61,16 @@ class Results:
         dtype, spare = gradient_type(parameter), self._spares.pop(id(parameter), None)
         # The variable and the argument are two references. A storage that can't be resized has borrowed its memory.
         if spare is None or sys.getrefcount(spare) > 2 or torch._C._storage_Use_Count(spare._cdata) > 1:
-            return torch.empty_like(parameter, dtype=dtype)
+            return torch.empty_like(local_part(parameter), dtype=dtype)
         if not (spare.resizable() and parameter.is_contiguous() and type(parameter) is torch.nn.Parameter):
             return torch.empty_like(parameter, dtype=dtype)
         return parameter.new_empty(0, dtype=dtype).set_(spare, 0, parameter.shape, parameter.stride())
 
+    def _own_rows(self, parameter: torch.Tensor, result: Array) -> Array:
+        return self._shards[id(parameter)].part_of(result) if id(parameter) in self._shards else result
+
     def assign(self, update: Update, used: Array) -> tuple[list[torch.Tensor], bool | None]:
-        """Returns the gradients, and whether all are finite, or `None` if that must be tested on an accelerator.
+        """Returns the gradients, and whether their local parts are finite, or `None` if an accelerator must test that.
 
         They are new tensors, since an optimizer may keep them. `wait` must follow within `apply`.
         """
@@ -82,7 +90,12 @@ class Results:
             parameters, names = list(compress(parameters, is_left)), list(compress(names, is_left))
         gradients = list(map(self._empty_like, parameters))
         self.drop_spares()
-        is_finite = fill(gradients, list(map(update.__getitem__, names)))
+        results = list(map(update.__getitem__, names))
+        if self._shards:
+            results = [self._own_rows(*pair) for pair in zip(parameters, results, strict=True)]
+        is_finite = fill(gradients, results)
+        if self._shards:
+            gradients = list(map(with_local_part, parameters, gradients))
         for parameter, gradient in zip(parameters, gradients, strict=True):
             parameter.grad = gradient
         if self.uploader is None:
@@ -140,18 +153,3 @@ def are_finite(tensors: Sequence[torch.Tensor]) -> bool:
     return all(
         has_finite_norms(it) or torch.stack([each.isfinite().all() for each in it]).all() for it in groups.values()
     )
-
-
-def clip(gradients: list[torch.Tensor], largest_norm: float) -> float:
-    """Gives the bits of `clip_grad_norm_`, and leaves out its multiplication by one. Returns the norm before."""
-    if not gradients:
-        return 0.0
-    lists: Any = [gradients]
-    groups: list[Any] = [group for [group], _ in torch._C._group_tensors_by_device_and_dtype(lists, False).values()]
-    norms = [torch.stack(torch._foreach_norm(group)).to(gradients[0].device) for group in groups]
-    norm = torch.linalg.vector_norm(torch.cat(norms))
-    factor = largest_norm / (norm + 1e-6)
-    if not factor >= 1:
-        for group in groups:
-            torch._foreach_mul_(group, factor.to(group[0].device))
-    return float(norm)

@@ -9,11 +9,15 @@ from torch.amp.grad_scaler import GradScaler
 from torch.optim import Optimizer
 from torch.optim.lr_scheduler import LRScheduler
 
+from ..._arrays.view import is_distributed, local_part
 from ..._errors import UsageError
+from ..._process.group import gather
 from .._adamw.norm import clip_exactly
 from .._adamw.optimizer import AdamW
+from .._groups.processes import processes
 from .._program.optimizers import layers_of
-from .results import are_finite, clip
+from .clipping import clip, clip_shards
+from .results import are_finite
 
 
 @dataclass(frozen=True)
@@ -51,8 +55,15 @@ def unscale_and_clip(
         if is_finite and scaler.is_enabled():
             is_finite = None
     is_exact = any(isinstance(layer, AdamW) for layer in layers_of(optimizers))
-    norm = None if largest_norm is None else (clip_exactly if is_exact else clip)(gradients, largest_norm)
+    own, is_cut = list(map(local_part, gradients)), processes() > 1 and any(map(is_distributed, gradients))
+    norm = None
+    if largest_norm is not None:
+        clip_whole = clip_exactly if is_exact else clip
+        norm = clip_shards(gradients, largest_norm, is_exact=is_exact) if is_cut else clip_whole(own, largest_norm)
+    has_finite_norm = norm is not None and math.isfinite(norm)
     if is_finite is None:
         # A finite norm proves it. Clipping by any other makes no NaN of finite gradients, and mends no others.
-        is_finite = (norm is not None and math.isfinite(norm)) or are_finite(gradients)
+        is_finite = has_finite_norm or are_finite(own)
+    if is_cut and not has_finite_norm:
+        is_finite = all(gather("whether the gradient is finite", is_finite))
     return not is_finite, norm

@@ -1,0 +1,83 @@
+"""Submits a group's gradients. Each process writes its own part of their weighted mean, and moves no other.
+
+FSDP has already reduced the gradient of a sharded parameter when its hook fires. `Reducer` reduces the others.
+"""
+
+from typing import Any
+
+import numpy as np
+import torch
+
+from ..._arrays.view import View, is_distributed, local_part
+from ..._errors import Refused, wrong_program
+from ..._process.group import gather
+from ..._step import Step
+from .._groups.reducing import Reducer
+from .._program.optimizers import check_is_real
+from .._program.wire import GRADIENT, gradient_type
+from .._update.replica import Training
+from .sending import SentGradients
+
+
+class GroupGradients(SentGradients):
+    def __init__(self, training: Training, wire_dtype: torch.dtype | None, **options: Any) -> None:
+        super().__init__(training, wire_dtype, **options)
+        self._parts = {it: View.of(self._parameters[it], self._names[it]).elements for it in self._sharded}
+        self._hooks.send_parts(
+            {it: (self._parameters[it].shape, part.start, part.stop) for it, part in self._parts.items()}
+        )
+        indices = {id(each): index for index, each in enumerate(self._parameters) if not is_distributed(each)}
+        self._replicated = [indices[id(it)] for it in training.model.parameters() if id(it) in indices][::-1]
+        self._reducer = Reducer(self._parameters, self._send_part) if self._replicated else None
+
+    def begin_attempt(self, step: Step) -> None:
+        super().begin_attempt(step)
+        if self._reducer is not None:
+            # On a GPU, collectives of two process groups may deadlock if the processes start them in different orders.
+            may_overlap = self._overlap and not self._sharded
+            was_used = self._usage.had_gradients_in(step.number - 1).tolist()
+            self._reducer.begin_attempt(step, [index for index in self._replicated if may_overlap and was_used[index]])
+
+    def discard(self) -> None:
+        super().discard()
+        if self._reducer is not None:
+            self._reducer.discard()
+
+    def convert_and_send(self, index: int) -> None:
+        parameter = self._parameters[index]
+        check_is_real(self._names[index], parameter)
+        if index in self._parts:
+            gradient = torch.zeros_like(local_part(parameter)) if parameter.grad is None else local_part(parameter.grad)
+            self._send_part(index, gradient, self._parts[index])
+        elif self._reducer is not None:
+            self._reducer.add(index)
+
+    def _send_part(self, index: int, values: torch.Tensor, elements: range) -> None:
+        assert self._step is not None
+        parameter, name = self._parameters[index], GRADIENT + self._names[index]
+        dtype = self._wire_dtype or gradient_type(parameter)
+        self._sender.send(self._step, name, values, "sample_mean", dtype, part=(parameter.shape, elements))
+
+    def _send_the_rest(self, step: Step, is_due: list[bool]) -> None:
+        if self._reducer is not None:
+            self._reducer.start_planned()
+        try:
+            rows = np.array(gather("the end of the step's passes", (is_due, self._hooks.firings())))
+        except Refused:
+            # Another process has given the step up, as `advance` will say.
+            return
+        self._check_same_passes(rows[:, 1].T.tolist())
+        is_due = rows[:, 0].max(axis=0).tolist()
+        super()._send_the_rest(step, [is_its_due and index in self._parts for index, is_its_due in enumerate(is_due)])
+        if self._reducer is not None:
+            self._reducer.finish([index for index in self._replicated if is_due[index]])
+
+    def _check_same_passes(self, firings: list[list[int]]) -> None:
+        """FSDP leaves out the parameters that have no gradient, so it may have added one's gradient to another's."""
+        for index in self._sharded:
+            if len(set(firings[index])) > 1:
+                raise wrong_program(
+                    f"the processes have computed the gradient of {self._names[index]} {firings[index]} times in this "
+                    "step, so FSDP has mixed up their gradients\nhint: under FSDP every process must use the same "
+                    "parameters. Run an unused one on no rows, or add its sum times zero to the loss"
+                )

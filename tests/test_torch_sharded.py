@@ -1,0 +1,177 @@
+"""Workers of several processes, whose every step is compared with that of one plain process in float64."""
+
+import itertools
+import json
+import os
+import signal
+
+import pytest
+import torch
+from safetensors.torch import load_file
+from torch.distributed.fsdp import fully_shard
+
+import instep.torch
+from group_training import Recipe, check_every_step, plain_model, records_of, train
+from harness import log, wait_until
+from instep.torch._devices import device_state
+
+pytestmark = pytest.mark.timeout(600)
+
+SHORT_LAST_STEP = {"global_batch": 12, "micro_batch": 2, "samples": 65}
+RECIPES = {
+    "one process": (1, {"evaluates": True, "has_average": True}),
+    "mixed precision": (2, {"is_mixed": True, "optimizer": "SGD", "checkpoints": True}),
+    "compiled": (2, {"compiles": True, "has_average": True, "evaluates": True}),
+    "accumulating": (3, SHORT_LAST_STEP | {"holds_gradients_back": True, "samples": 62}),
+    "scaled": (4, {"has_scaler": True, "samples": 42, "overflows_in": 2}),
+    "partly sharded": (2, SHORT_LAST_STEP | {"leaves_root_plain": True, "clip": 0.1}),
+    "portable": (3, {"optimizer": "portable", "leaves_root_plain": True, "clip": 0.1, "overflows_in": 2}),
+    "sums in the optimizer": (3, {"optimizer": "LARS", "overflows_in": 3}),
+    "replicated": (3, SHORT_LAST_STEP | {"is_sharded": False, "has_scaler": True}),
+    "wrapped in DDP": (2, {"is_sharded": False, "has_ddp": True, "is_mixed": True, "optimizer": "SGD", "samples": 21}),
+}
+
+
+def run_alone(cluster, processes, steps, fields, **options):
+    args = {"steps": steps, **fields}
+    return cluster.host(train, args=args, processes=processes, dir=cluster.dir / "job", patience=300, **options)
+
+
+@pytest.mark.parametrize("name", RECIPES)
+def test_a_group_trains_and_resumes_as_one_plain_process_would(cluster, name):
+    processes, fields = RECIPES[name]
+    for steps in 3, 6:
+        cluster.finish(run_alone(cluster, processes, steps, fields))
+    seen = check_every_step(cluster, **fields)
+    assert sorted(seen) == list(range(fields.get("samples", 6 * 2 * processes)))
+
+
+@pytest.mark.parametrize("is_sharded", [True, False])
+def test_every_step_is_right_on_an_accelerator(cluster, is_sharded):
+    fields = {"device": "fake", "is_sharded": is_sharded, "has_average": True}
+    for steps in 3, 6:
+        cluster.finish(run_alone(cluster, 3, steps, fields))
+    check_every_step(cluster, **fields)
+    assert not [fault for event in cluster.events("counted") for fault in event.faults]
+
+
+def count_bytes(is_sharded):
+    import fake_accelerator
+    import fake_collectives  # noqa: F401
+
+    device_state.MOST_FETCHED_BYTES = 0
+    torch.distributed.init_process_group("gloo")
+    model = torch.nn.Linear(4096, 4096, bias=False).to("fake")
+    if is_sharded:
+        fully_shard(model, mesh=torch.distributed.init_device_mesh("fake", (2,)))
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1, clip_grad_norm=1) as job:
+        for step in job.steps(5):
+            model(torch.full((1, 4096), step.samples[0] / 100).to("fake")).sin().mean().backward()
+            step.advance()
+            log("counted", process=job.process, counts=fake_accelerator.counts, gradients=model.weight.nbytes)
+            fake_accelerator.counts.clear()
+
+
+@pytest.mark.parametrize("is_sharded", [True, False])
+def test_each_process_moves_its_share_of_the_gradients_over_the_bus(cluster, is_sharded):
+    cluster.finish(cluster.host(count_bytes, args={"is_sharded": is_sharded}, processes=2, patience=300))
+    for process, way in itertools.product(range(2), ["to host", "to device"]):
+        # Some steps also save a snapshot.
+        moved = min(it.counts[way] / it.gradients for it in cluster.events("counted", process=process))
+        assert 0.5 <= moved <= 0.55
+
+
+def steps_with(cluster, members, count=2):
+    after = len(cluster.events("receipt", members=members))
+    cluster.wait_events("receipt", after + count * members, timeout=200, members=members)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "fields"),
+    [
+        ((2, 2, 2), {"global_batch": 12, "micro_batch": 1, "evaluates": True}),
+        ((3, 3, 3), {"has_average": True}),
+        ((4, 4, 4), {"global_batch": 7, "optimizer": "SGD"}),
+        ((3, 2, 1), {"is_sharded": False, "global_batch": 5}),
+    ],
+)
+def test_every_step_is_right_through_an_abort_a_kill_a_pause_and_a_join(cluster, sizes, fields):
+    faults = [("early-abort", "host-1", 0), ("abort", "host-0", 1), ("kill", "host-1", 1), ("pause", "host-0", 1)]
+
+    def host(number, **args):
+        return cluster.host(train, args={"faults": faults, **args, **fields}, processes=sizes[number], restarts=1)
+
+    cluster.coordinator(patience=10)
+    host(0), host(1, waits_for="begun"), host(2, waits_for="late")
+    steps_with(cluster, 1)
+    cluster.flag("begun")
+    for kind in "early-abort", "abort", "kill":
+        steps_with(cluster, 2)
+        cluster.flag(kind)
+        cluster.wait_events("fault", kind=kind)
+    wait_until(lambda: len({it.pid for it in cluster.events("applied", host="host-1")}) == 2, "the restart", 200)
+    steps_with(cluster, 2)
+    cluster.flag("pause")
+    paused = cluster.wait_events("fault", kind="pause")[0]
+    steps_with(cluster, 1)
+    os.kill(paused.pid, signal.SIGCONT)
+    cluster.flag("late")
+    steps_with(cluster, 3)
+    cluster.operate("stop")
+    cluster.finish()
+    assert check_every_step(cluster, **fields)
+    assert cluster.events("applied", replayed=True)
+
+
+def export(cluster, name, *options, job="job"):
+    done = cluster.command("export", "--dir", cluster.dir / job, *options, "--out", cluster.dir / name)
+    assert done.returncode == 0, done.stderr
+    return cluster.dir / name
+
+
+def contents(path):
+    """The library writes the header's metadata in any order."""
+    data = path.read_bytes()
+    end = 8 + int.from_bytes(data[:8], "little")
+    return json.loads(data[8:end]), data[end:]
+
+
+def test_the_saved_state_does_not_depend_on_the_number_of_processes_which_may_change_after_a_clean_end(cluster):
+    fields = {"global_batch": 6, "has_average": True}
+    cluster.finish(run_alone(cluster, 2, 4, fields, keep_every=2))
+    whole = contents(export(cluster, "whole.safetensors"))
+    # Each fork loads step 4, checks its hash, and saves it again.
+    for processes in 1, 3:
+        fork = cluster.dir / f"fork-{processes}"
+        assert cluster.command("fork", "--from", cluster.dir / "job", "--step", 4, "--dir", fork).returncode == 0
+        cluster.finish(cluster.host(train, args={"steps": 4, **fields}, processes=processes, dir=fork, patience=300))
+        assert contents(export(cluster, "fork.safetensors", job=fork.name)) == whole
+    cluster.finish(run_alone(cluster, 3, 7, fields))
+    check_every_step(cluster, **fields)
+    for step, options in (2, ["--step", 2]), (7, []):
+        model = plain_model(Recipe(**fields), seed=9)
+        missing = model.load_state_dict(
+            load_file(export(cluster, "model.safetensors", "--weights", *options)), strict=False
+        )
+        assert not missing.unexpected_keys and set(missing.missing_keys) <= {"head.weight", "embed.weight"}
+        weights = records_of(cluster, step)[0]["weights"]
+        assert all(torch.equal(weight, weights[name]) for name, weight in model.named_parameters())
+
+
+def test_a_log_is_replayed_only_with_its_own_number_of_processes(cluster):
+    first = run_alone(cluster, 2, None, {}, save="log")
+    cluster.wait_events("receipt", timeout=200, step=2)
+    first.kill()
+    other = run_alone(cluster, 3, None, {}, save="log")
+    assert other.wait(200) != 0
+    assert "was taken with the model sharded over 2 processes, and this worker has 3" in other.output()
+    last = max(event.step for event in cluster.events("receipt"))
+    cluster.finish(run_alone(cluster, 2, last + 2, {}, save="log"))
+
+
+@pytest.mark.parametrize("is_sharded", [True, False])
+def test_a_job_is_sharded_or_not_for_good(cluster, is_sharded):
+    cluster.finish(run_alone(cluster, 1, 1, {"is_sharded": is_sharded}))
+    other = run_alone(cluster, 1, 2, {"is_sharded": not is_sharded})
+    assert other.wait(200) != 0
+    assert "begin a new job from `instep export --weights`" in other.output()

@@ -1,0 +1,131 @@
+"""What a worker of several processes can't run rightly is refused, with the remedy."""
+
+import os
+
+import pytest
+import torch
+from torch import nn
+from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
+from torch.distributed.tensor import init_device_mesh
+from torch.distributed.tensor.parallel import ColwiseParallel, parallelize_module
+
+import instep
+import instep.torch
+from harness import log
+
+pytestmark = pytest.mark.timeout(600)
+
+
+def layers():
+    return nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 4))
+
+
+def sharded(model, **options):
+    return fully_shard(model, **{"mesh": init_device_mesh("cpu", (2,))} | options)
+
+
+def refuse_at_join():
+    def refused(message, model, **options):
+        with pytest.raises(instep.UsageError, match=message):
+            instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1, **options)
+
+    refused("call torch.distributed.init_process_group", layers())
+    torch.distributed.init_process_group("gloo")
+    mesh = init_device_mesh("cpu", (2,))
+    refused("Tensor parallelism", parallelize_module(layers(), mesh, {"0": ColwiseParallel()}))
+    refused("hybrid sharding", sharded(layers(), mesh=init_device_mesh("cpu", (1, 2), mesh_dim_names=("a", "b"))))
+    alone = init_device_mesh("cpu", (2, 1), mesh_dim_names=("a", "b"))["b"]
+    refused("is sharded over the ranks", sharded(layers(), mesh=alone))
+    refused(
+        "cut by rows", sharded(layers(), shard_placement_fn=lambda it: torch.distributed.tensor.Shard(it.dim() - 1))
+    )
+    refused("first version of FSDP", FullyShardedDataParallel(layers(), device_id=torch.device("cpu")))
+    with torch.device("meta"):
+        empty = layers()
+    refused("give the model its memory", sharded(empty))
+    (divided := sharded(layers())).set_gradient_divide_factor(1.0)
+    refused("set_gradient_divide_factor", divided)
+    refused("local_edits", sharded(layers()), local_edits=True)
+    refused("local_steps", sharded(layers()), local_steps=2, outer_optimizer=torch.optim.SGD)
+    log("refused")
+
+
+def test_other_kinds_of_parallelism_are_refused_at_join(cluster):
+    cluster.host(refuse_at_join, processes=2, patience=300).wait(200)
+    assert len(cluster.events("refused")) == 2
+
+
+def make_mistake(mistake):
+    torch.distributed.init_process_group("gloo")
+    process, model = int(os.environ["RANK"]), layers()
+    if mistake == "other parameters":
+        model.forward = lambda x: model[process](x)
+    model = sharded(model)
+    average = [each.detach().clone() for each in model.parameters()]
+
+    def backward():
+        model(torch.arange(8.0).view(2, 4).add(step.samples[0]).sin()).square().mean().backward()
+
+    @torch.no_grad()
+    def update_average(_=None):
+        for mean, weight in zip(average, model.parameters(), strict=True):
+            mean.lerp_(weight, 0.1)
+
+    def on_apply(_):
+        if mistake == "noise":
+            model[0].weight.to_local().detach().add_(torch.randn(2, 4))
+        if mistake == "reduce-scatter":
+            torch.distributed.reduce_scatter(torch.zeros(1), [torch.zeros(1), torch.zeros(1)])
+        if mistake == "own count":
+            counts[0] += process
+
+    counts = torch.zeros(1)
+    options = {
+        "on_apply": update_average if mistake == "unsaved in on_apply" else on_apply,
+        "extra_state": {"n": counts},
+    }
+    with instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.01), batch=1, **options) as job:
+        for step in job.steps(12):
+            model.set_requires_gradient_sync(mistake != "held back")
+            backward()
+            if mistake == "late weight":
+                step.weight = 5
+            if mistake == "one more pass" and process:
+                backward()
+            if mistake == "clips":
+                nn.utils.clip_grad_norm_(model.parameters(), 0.01)
+            if mistake == "scales between passes":
+                model[0].weight.grad.mul_(0.3)
+                backward()
+            if mistake == "own all-reduce":
+                torch.distributed.all_reduce(torch.zeros(1))
+            if mistake == "writes to a shard" and process:
+                model[1].bias.to_local().data.add_(1)
+            step.advance()
+            log("advanced")
+            if mistake == "unsaved in the loop":
+                update_average()
+
+
+BEFORE_A_STEP = {
+    "held back": r"FSDP still holds gradients back",
+    "late weight": "step.weight was changed after backward()",
+    "one more pass": "every process must make the same forward and backward passes",
+    "other parameters": "every process must use the same parameters",
+    "clips": "to clip the average, pass clip_grad_norm=",
+    "own all-reduce": "which reaches no other worker",
+    "writes to a shard": "1.bias was changed outside commit() or advance()",
+    "scales between passes": "the gradient of 0.weight was changed after backward()",
+    "noise": "all shards of a tensor would get the same noise",
+    "reduce-scatter": "The order of its sum depends on the machine",
+    "unsaved in on_apply": "which is not saved",
+}
+LATER = {"own count": 'differ in "extra/n"', "unsaved in the loop": "the program keeps an average of"}
+
+
+@pytest.mark.parametrize("mistake", BEFORE_A_STEP | LATER)
+def test_a_mistaken_program_is_refused(cluster, mistake):
+    host = cluster.host(make_mistake, args={"mistake": mistake}, processes=2, patience=300)
+    assert host.wait(200) != 0
+    assert (BEFORE_A_STEP | LATER)[mistake] in host.output()
+    assert mistake in LATER or not cluster.events("advanced")
