@@ -157,15 +157,15 @@ def test_a_job_that_has_the_wrapper_in_its_names_still_opens(cluster, monkeypatc
 
 
 def try_sharding():
-    from torch.distributed.fsdp import fully_shard
+    from torch.distributed.fsdp import FullyShardedDataParallel
     from torch.distributed.optim import ZeroRedundancyOptimizer
 
     torch.distributed.init_process_group("gloo")
     model = nn.Linear(2, 2)
     with pytest.raises(instep.UsageError, match="ZeRO is not supported"):
         instep.torch.join(model, ZeroRedundancyOptimizer(model.parameters(), torch.optim.AdamW), batch=1)
-    fully_shard(model, mesh=torch.distributed.init_device_mesh("cpu", (1,)))
-    with pytest.raises(instep.UsageError, match="FSDP is not supported"):
+    model = FullyShardedDataParallel(model, device_id=torch.device("cpu"))
+    with pytest.raises(instep.UsageError, match="the first version of FSDP, is not supported"):
         instep.torch.join(model, torch.optim.AdamW(model.parameters()), batch=1)
     log("refused")
 
