@@ -19,6 +19,11 @@ CASES = {
         "2,event=kill,moment=epoch_end,sizes=micro_batch,loops=second_sampler,evaluation=shared,extra=average",
         "3,event=fork,sizes=batch,model=compiled,extra=module,data=shards,processes=fresh,optimizer=adamw",
     ],
+    "groups": [
+        "1,event=kill,weight=tokens,optimizer=adamw,clip=yes,group_size=3,evaluation=shared,extra=average",
+        "2,event=settings,sizes=micro_batch,optimizer=momentum,start=checkpoint,data=tokens,freezing=in_step",
+        "3,event=fork,sharded=no,group_size=3,weight=tokens,model=tied,scaler=yes,freezing=on_apply",
+    ],
     "diloco": [
         "1,event=restart,freezing=on_apply,scaler=yes,optimizer=adamw,schedule=cosine,data=tokens",
         "2,event=loss,weight=zero,freezing=in_step,schedule=one_cycle,until=rounded,evaluation=shared",

@@ -44,6 +44,9 @@ _TRAINERS = _COMMON | {
 }
 _FRONTS = {
     "loop": _LOOPS | {"schedule": _LOOPS["schedule"] + " on_apply", "accelerate": "no yes", "overlap": "yes no"},
+    "groups": _LOOPS
+    | {"schedule": _LOOPS["schedule"] + " on_apply", "overlap": "yes no"}
+    | {"group_size": "2 3 4", "sharded": "yes no"},
     "diloco": _LOOPS | {"weight": "no tokens zero", "until": "exact rounded", "local": "optimizer no"},
     "trainer": _TRAINERS
     | {"schedule": "no linear cosine", "metrics": "loss computed", "callback": "no early_stopping window"},
@@ -64,7 +67,9 @@ class Exclusion(NamedTuple):
 
 _EXCLUSIONS = [
     # Somebody must be left to go on.
-    Exclusion("loop diloco trainer lightning", {"workers": "1", "event": "loss pause"}),
+    Exclusion("loop groups diloco trainer lightning", {"workers": "1", "event": "loss pause"}),
+    # A sharded group takes a micro-batch for each of its processes at a time, and the global batch is 8.
+    Exclusion("groups", {"sharded": "yes", "group_size": "3", "sizes": "micro_batch"}),
     # The manual does not say whether local steps that are dropped leave a trace in the inner optimizer's moments.
     Exclusion("diloco", {"optimizer": "momentum adamw portable handwritten", "event": "kill loss pause"}),
     Exclusion("diloco", {"optimizer": "momentum adamw portable handwritten", "evaluation": "aside"}),

@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from harness import await_flag, first_to, flagged, host_name, log
 
 from .case import NEW_RATE, Case
+from .grouping import is_head
 
 
 @dataclass(frozen=True)
@@ -31,7 +32,8 @@ class Launch:
         return "forked-out" if self.is_second_run and self.case["event"] == "fork" else "out"
 
     def wait_for_the_others(self) -> None:
-        log("ready")
+        if is_head():
+            log("ready")
         await_flag(f"{host_name()}-begins")
 
     def reach(self, step: int, *, is_after: bool, is_writer: bool = True) -> None:
@@ -42,9 +44,9 @@ class Launch:
         if self.is_second_run or event in ("no", "fork") or step < case.event_step:
             return
         if is_writer and is_after == (case["moment"] == "epoch_end") and first_to("cue"):
-            log("cue")
+            log("cue", pid=os.getpgid(0))
             if event in ("kill", "loss"):
-                os.killpg(os.getpid(), signal.SIGKILL)
+                os.killpg(os.getpgid(0), signal.SIGKILL)
             if event == "pause":
                 os.kill(os.getpid(), signal.SIGSTOP)
             await_flag("answered")

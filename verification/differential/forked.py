@@ -13,6 +13,7 @@ from pathlib import Path
 _CONTEXT = multiprocessing.get_context("forkserver")
 _LIBRARIES = {
     "loop": ["accelerate", "datasets"],
+    "groups": ["datasets", "torch.distributed.fsdp"],
     "diloco": ["datasets"],
     "trainer": ["transformers.trainer"],
     "lightning": ["lightning"],
@@ -48,10 +49,10 @@ class Forked:
     def resume(self) -> None:
         if self.exit_code is None:
             with contextlib.suppress(ProcessLookupError):
-                os.kill(self.pid, signal.SIGCONT)
+                os.killpg(self.pid, signal.SIGCONT)
 
     def kill(self) -> None:
-        """Also kills its loaders' processes."""
+        """Also kills its loaders' processes, and the rest of its group."""
         if self.exit_code is None:
             for kill in os.killpg, os.kill:
                 with contextlib.suppress(ProcessLookupError):

@@ -1,8 +1,9 @@
-"""A PyTorch loop on instep, also with Accelerate or DiLoCo.
+"""A PyTorch loop on instep, also with Accelerate, DiLoCo or groups.
 
 Each batch gets a random tag, which is submitted at its positions. So each update says which batches it has counted.
 """
 
+import contextlib
 import functools
 import os
 from collections.abc import Iterator
@@ -18,6 +19,7 @@ from .case import STEPS_IN_EPOCH, Case
 from .compiling import compile_step
 from .cues import Launch
 from .data import HELD_OUT, loader_options, numbers_of, sharded
+from .grouping import in_a_group
 from .recipe import CLIP, Recipe
 from .stages import Stage, first_position, sizes_of, stages_of
 
@@ -25,7 +27,12 @@ _POSITIONS = 1024
 
 
 def train(launch: Launch) -> None:
-    case, recipe = launch.case, Recipe(launch.case, launch.rate_factor)
+    with in_a_group(launch.case) if launch.case.has("group_size") else contextlib.nullcontext():
+        _train(launch)
+
+
+def _train(launch: Launch) -> None:
+    case, recipe = launch.case, Recipe(launch.case, launch.rate_factor, is_sharded=launch.case.has("sharded"))
     # The manual says to take the loading out if it would overwrite new settings.
     if case.has("start") and launch.rate_factor == 1:
         recipe.load_checkpoint()
@@ -91,7 +98,7 @@ def _options(launch: Launch, recipe: Recipe) -> dict[str, Any]:
         options["shared_losses"] = False
     if case.has("local"):
         options["local"] = [*recipe.optimizers, *recipe.schedulers]
-    if case.front == "loop":
+    if case.front != "diloco":
         return options | {"overlap": case.has("overlap")}
     return options | {"local_steps": case.local_steps, "outer_optimizer": recipe.outer_optimizer(launch.rate_factor)}
 

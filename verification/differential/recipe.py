@@ -11,6 +11,7 @@ import instep.torch
 
 from .case import STEPS, Case
 from .data import HELD_OUT, INPUTS, TARGETS, TOKENS
+from .grouping import cut_like, shard, whole
 
 CLIP = 0.3
 
@@ -97,10 +98,12 @@ def _schedulers(kind: str, optimizer: Optimizer, rate: float, steps: int) -> lis
 
 
 class Recipe:
-    def __init__(self, case: Case, rate_factor: float = 1.0) -> None:
+    def __init__(self, case: Case, rate_factor: float = 1.0, *, is_sharded: bool = False) -> None:
         torch.manual_seed(case.seed)
         self.case, self.rate = case, 0.05 * rate_factor
         self.model = (ModelWithExtraState if case["extra"] == "module" else Model)(case)
+        if is_sharded:
+            shard(self.model, case)
         self.begin_step(0)
         self.optimizers = _optimizers(case["optimizer"], self.parameters, self.rate)
         self.loaded_steps = case.start_step * case.local_steps if case["start"] == "checkpoint" else 0
@@ -121,12 +124,17 @@ class Recipe:
             earlier.loss(range(step, step + 4)).backward()
             earlier.optimize()
             earlier.schedule()
-        self.model.load_state_dict(earlier.model.state_dict())
+        weights = earlier.model.state_dict()
+        self.model.load_state_dict(
+            {name: cut_like(own, weights[name]) for name, own in self.model.state_dict().items()}
+        )
         if self.loaded_steps:
             for own, saved in zip(
                 self.optimizers + self.schedulers, earlier.optimizers + earlier.schedulers, strict=True
             ):
                 own.load_state_dict(saved.state_dict())
+            for parameter, entry in (item for each in self.optimizers for item in each.state.items()):
+                entry.update({key: cut_like(parameter, value) for key, value in entry.items()})
 
     def outer_optimizer(self, rate_factor: float = 1.0) -> Optimizer:
         return SGD(self.parameters, 0.8 * rate_factor, momentum=0.5, nesterov=True)
@@ -182,4 +190,6 @@ class Recipe:
                 scheduler.step()
 
     def weights(self) -> list[float]:
-        return [*torch.cat([each.flatten() for each in [*self.parameters, *self.average]]).tolist(), self.model.gain]
+        # This reshards a model that an evaluation has left gathered.
+        self.model.state_dict()
+        return [*torch.cat([whole(it).flatten() for it in [*self.parameters, *self.average]]).tolist(), self.model.gain]

@@ -12,7 +12,13 @@ from .case import Case
 from .cues import Launch
 from .forked import Forked
 
-MODULES = {"loop": "loop", "diloco": "loop", "trainer": "with_transformers", "lightning": "with_lightning"}
+MODULES = {
+    "loop": "loop",
+    "groups": "loop",
+    "diloco": "loop",
+    "trainer": "with_transformers",
+    "lightning": "with_lightning",
+}
 _STOPS = "restart", "settings", "new_sizes"
 _GROUP_OF_ONE = {"RANK": "0", "WORLD_SIZE": "1", "MASTER_ADDR": "127.0.0.1", "MASTER_PORT": "0"}
 """What `instep run` sets for the workers that it starts itself."""

@@ -11,7 +11,7 @@ from .choices import FACTORS, exclusions
 from .forked import Forked
 from .running import MODULES, Failure, check_exit, run
 
-_JUDGES = MODULES | {"loop": "plain_loop", "diloco": "plain_loop"}
+_JUDGES = MODULES | {"loop": "plain_loop", "groups": "plain_loop", "diloco": "plain_loop"}
 
 
 def differences_of(case: Case, timeout: float, keep_in: Path | None = None) -> list[str]:
