@@ -1,6 +1,9 @@
 """Times `instep.torch` against DDP on Gloo, in turns, on models of several shapes.
 
-    .venv/bin/python benchmarks/adapter/ddp.py [MODEL ...] [--workers 2] [--turns 3]
+    .venv/bin/python benchmarks/adapter/ddp.py [MODEL ...] [--workers 2] [--turns 3] [--processes 4 [--sharded]]
+
+With `--processes`, each worker is a group, and DDP has as many ranks as there are processes in all. With `--sharded`,
+the model is under FSDP2 within each group, and PyTorch's own hybrid sharding takes the place of DDP.
 
 Both sides train with AdamW, a schedule and clipping, on one thread, and must end with the same weights. Each line has
 the mean step in ms without the first quarter of the steps, and the ratio of each turn. Lower is better.
@@ -20,6 +23,8 @@ from typing import Any, NamedTuple
 
 import torch
 from torch import nn
+from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import DTensor
 
 PER_WORKER = 8
 Loss = Callable[[nn.Module, torch.Tensor], torch.Tensor]
@@ -71,25 +76,43 @@ MODELS: dict[str, Callable[[], Recipe]] = {
 }
 
 
-def with_ddp(recipe: Recipe, optimizer: Any, scheduler: Any, workers: int) -> Iterator[None]:
-    torch.distributed.init_process_group("gloo")
-    wrapped = nn.parallel.DistributedDataParallel(recipe.model)
+class Fleet(NamedTuple):
+    workers: int
+    processes: int
+    is_sharded: bool
+
+    @property
+    def ranks(self) -> int:
+        return self.workers * self.processes
+
+
+def shard(model: nn.Module, mesh: Any) -> None:
+    layers = next(it for it in model.modules() if isinstance(it, nn.ModuleList | nn.Sequential))
+    for module in *layers, model:
+        fully_shard(module, mesh=mesh)
+
+
+def sampled_weights(model: nn.Module) -> torch.Tensor:
+    wholes = (it.full_tensor() if isinstance(it, DTensor) else it for it in model.parameters())
+    return torch.cat([it.detach().flatten()[::97].clone() for it in wholes])
+
+
+def with_ddp(recipe: Recipe, optimizer: Any, scheduler: Any, fleet: Fleet) -> Iterator[None]:
+    wrapped = recipe.model if fleet.is_sharded else nn.parallel.DistributedDataParallel(recipe.model)
     for done in range(recipe.steps):
         yield
-        first = (done * workers + torch.distributed.get_rank()) * PER_WORKER
+        first = (done * fleet.ranks + torch.distributed.get_rank()) * PER_WORKER
         recipe.loss(wrapped, recipe.data[torch.arange(first, first + PER_WORKER) % len(recipe.data)]).backward()
         nn.utils.clip_grad_norm_(recipe.model.parameters(), 1.0)
         optimizer.step()
         scheduler.step()
         optimizer.zero_grad()
-    torch.distributed.barrier()
-    torch.distributed.destroy_process_group()
 
 
-def with_instep(recipe: Recipe, optimizer: Any, scheduler: Any, workers: int) -> Iterator[None]:
+def with_instep(recipe: Recipe, optimizer: Any, scheduler: Any, fleet: Fleet) -> Iterator[None]:
     import instep.torch
 
-    size = PER_WORKER * workers
+    size = PER_WORKER * fleet.ranks
     with instep.torch.join(recipe.model, optimizer, scheduler=scheduler, clip_grad_norm=1.0, global_batch=size) as job:
         for step in job.steps(recipe.steps):
             yield
@@ -97,29 +120,42 @@ def with_instep(recipe: Recipe, optimizer: Any, scheduler: Any, workers: int) ->
             step.advance()
 
 
-def work(side: str, name: str, workers: int, folder: Path) -> None:
+def work(side: str, name: str, fleet: Fleet, folder: Path) -> None:
     torch.set_num_threads(1)
     torch.manual_seed(0)
     recipe = MODELS[name]()
-    first = nn.utils.parameters_to_vector(recipe.model.parameters()).detach()[::97].clone()
+    first = sampled_weights(recipe.model)
+    if side == "ddp" or fleet.processes > 1 or fleet.is_sharded:
+        torch.distributed.init_process_group("gloo")
+    if fleet.is_sharded:
+        axes = {"workers": fleet.workers} if side == "ddp" else {}
+        axes["processes"] = fleet.processes
+        shard(recipe.model, torch.distributed.init_device_mesh("cpu", (*axes.values(),), mesh_dim_names=(*axes,)))
     optimizer = torch.optim.AdamW(recipe.model.parameters(), lr=1e-4)
     scheduler = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda done: min(1.0, (done + 1) / 20))
     train = with_ddp if side == "ddp" else with_instep
-    marks = [time.perf_counter() for _ in train(recipe, optimizer, scheduler, workers)][recipe.steps // 4 :]
+    marks = [time.perf_counter() for _ in train(recipe, optimizer, scheduler, fleet)][recipe.steps // 4 :]
+    moved = sampled_weights(recipe.model) - first
     if os.environ["LOCAL_RANK"] == "0":
-        moved = nn.utils.parameters_to_vector(recipe.model.parameters()).detach()[::97] - first
         result = {"ms": 1e3 * (marks[-1] - marks[0]) / (len(marks) - 1), "moved": moved.tolist()}
         (folder / "result.json").write_text(json.dumps(result))
+    if torch.distributed.is_initialized():
+        torch.distributed.barrier()
+        torch.distributed.destroy_process_group()
 
 
-def run(side: str, name: str, workers: int) -> dict[str, Any]:
-    instep = [Path(sys.executable).with_name("instep"), "run", f"--workers={workers}", f"--min-workers={workers}"]
+def run(side: str, name: str, fleet: Fleet) -> dict[str, Any]:
+    sizes = [f"--workers={fleet.workers}", *([f"--processes={fleet.processes}"] if fleet.processes > 1 else [])]
+    instep = [Path(sys.executable).with_name("instep"), "run", *sizes, f"--min-workers={fleet.workers}"]
     torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--local-addr=127.0.0.1"]
     launcher = (
-        [*torchrun, f"--nproc-per-node={workers}"] if side == "ddp" else [*instep, "--dir=job", "--", sys.executable]
+        [*torchrun, f"--nproc-per-node={fleet.ranks}"]
+        if side == "ddp"
+        else [*instep, "--dir=job", "--", sys.executable]
     )
     with tempfile.TemporaryDirectory() as folder:
-        command = [*launcher, Path(__file__).resolve(), name, f"--workers={workers}", f"--side={side}"]
+        command = [*launcher, Path(__file__).resolve(), name, *sizes, f"--side={side}"]
+        command += ["--sharded"] * fleet.is_sharded
         environment = os.environ | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
         done = subprocess.run(list(map(str, command)), cwd=folder, env=environment, capture_output=True, text=True)
         if done.returncode:
@@ -127,10 +163,10 @@ def run(side: str, name: str, workers: int) -> dict[str, Any]:
         return json.loads(Path(folder, "result.json").read_text())
 
 
-def compare(name: str, workers: int, turns: int) -> None:
+def compare(name: str, fleet: Fleet, turns: int) -> None:
     times: dict[str, list[float]] = {"ddp": [], "instep": []}
     for turn in range(turns):
-        results = {side: run(side, name, workers) for side in list(times)[:: -1 if turn % 2 else 1]}
+        results = {side: run(side, name, fleet) for side in list(times)[:: -1 if turn % 2 else 1]}
         theirs, ours = (torch.tensor(results[side]["moved"]) for side in times)
         if not (apart := (ours - theirs).norm() / theirs.norm()) < 1e-2:
             sys.exit(f"the two did not train the same {name}: they differ by {apart:.1e} of the distance trained")
@@ -138,18 +174,22 @@ def compare(name: str, workers: int, turns: int) -> None:
             each.append(results[side]["ms"])
     ratios = " ".join(f"{ours / theirs:.3f}" for theirs, ours in zip(*times.values(), strict=True))
     medians = " ".join(f"{side} {statistics.median(each):.1f}" for side, each in times.items())
-    print(f"{name}, {workers} workers: {medians}; ratios {ratios}", flush=True)
+    groups = f" of {fleet.processes} processes" * (fleet.processes > 1) + ", sharded" * fleet.is_sharded
+    print(f"{name}, {fleet.workers} workers{groups}: {medians}; ratios {ratios}", flush=True)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("models", nargs="*", metavar="MODEL", default=list(MODELS), help=", ".join(MODELS))
     parser.add_argument("--workers", type=int, default=2)
+    parser.add_argument("--processes", type=int, default=1)
+    parser.add_argument("--sharded", action="store_true")
     parser.add_argument("--turns", type=int, default=3)
     parser.add_argument("--side", choices=["ddp", "instep"], help=argparse.SUPPRESS)
     arguments = parser.parse_args()
+    given = Fleet(arguments.workers, arguments.processes, arguments.sharded)
     for each in arguments.models:
         if arguments.side:
-            work(arguments.side, each, arguments.workers, Path.cwd())
+            work(arguments.side, each, given, Path.cwd())
         else:
-            compare(each, arguments.workers, arguments.turns)
+            compare(each, given, arguments.turns)
