@@ -77,6 +77,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Scripted scenarios](scripted-scenarios.md)
 - [Scripts from DDP](scripts-from-ddp.md)
 - [Sharded and streamed data](sharded-data.md)
+- [Sharded and replicated models in a group](sharded-models.md)
 - [Two leaders, or two jobs, in a store that has lost records](shared-store.md)
 - [The simulator, and what it found](simulator.md)
 - [Copying a snapshot's slices](snapshot-copy.md)
