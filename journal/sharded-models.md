@@ -17,7 +17,7 @@ A `DTensor` is saved as its whole array, and its node says only whether it is cu
 | Record strides and ties of shards, as for plain tensors. | They depend on K: an axis of one row has no stride, and an empty shard overlaps nothing. So they are left out, and the model's own ties hold. |
 
 `crates/worker/src/rows.rs` shows each process the whole state. No process needs to know the others' ranges: it hashes the blocks that are all its own, writes its bytes of any other block to shared memory, and hashes such a block if it owns its first row.
-A process whose copy of a replicated value differs gets another hash than the head, so the group's one rule for drift covers both kinds of model.
+A process whose copy of a replicated value differs gets another hash than the head, so the group's one rule for drift covers both kinds of model. The check after a load compares hashes too, since fetching would copy the whole state once more.
 
 **K is in each step, and not in the state.** The design had it among the settings, which would have made the hash depend on it. A step now submits an empty tensor whose name has K. Members that differ get a mismatch, a replay with another K is refused, and after `instep stop` there is nothing to replay, so no flag is needed.
 
@@ -60,5 +60,5 @@ A profile of 400 sharded parameters under AdamW showed the description of the `D
 ## What is left
 - NCCL on several GPUs has not run.
 - A block of the state with several owners crosses the bus whenever the whole state is hashed. That is up to 256 KiB for each cut array and process: by arithmetic about a quarter of a process's gradients for a 1.3B model at K = 8, and a twentieth for an 8B one. XXH3's sums for each KiB are independent, so a device could send 64 bytes in place of each.
-- A snapshot of a sharded state is fetched at a meeting, and is not frozen on the device. The check after a load reads the whole state through shared memory in every process, where each could compare its own rows.
+- A snapshot of a sharded state is fetched at a meeting, and is not frozen on the device.
 - A sharded job can't gain a sharded part of `extra_state`, and an unsharded job's snapshot can't be loaded into shards. The second needs only a rule for which moments are cut.
