@@ -125,8 +125,8 @@ def test_no_other_page_has_a_sample_that_nothing_runs():
     def pages_with(language):
         return {page.stem for page in ROOT.glob("docs/*.md") if samples(page.name, language)}
 
-    assert pages_with("sh") == {"fleet", "operations", "recovery", "drill", "going-back"}
-    assert pages_with("python") == {"migrating", "data", "diloco", "trainers", "going-back"}
+    assert pages_with("sh") == {"fleet", "operations", "recovery", "drill", "going-back", "groups"}
+    assert pages_with("python") == {"migrating", "data", "diloco", "trainers", "going-back", "groups"}
 
 
 def test_every_flag_in_the_manual_exists(cluster):
