@@ -284,7 +284,7 @@ def check_every_step(cluster, **fields):
     optimizer = optimizer_of(model, recipe)
     scheduler = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.99)
     average = plain_model(recipe).double()
-    last, seen = max(event.step for event in cluster.events("applied")), []
+    last, seen, moved = max(event.step for event in cluster.events("applied")), [], 0
     # The portable clip rounds to float32.
     tolerance = 0.05 if recipe.is_mixed else 1e-5 if recipe.optimizer == "portable" else 1e-8
     for step in range(1, last + 1):
@@ -301,11 +301,13 @@ def check_every_step(cluster, **fields):
         move_buffer(model, samples)
         update_average(average, model)
         wanted = whole_weights(model)
+        # A step that is skipped leaves the rounding of the earlier ones.
+        moved = _distance(before.values(), wanted.values()) or moved
         for record in records:
             assert record["samples"].tolist() == samples
             assert all(torch.equal(it, records[0]["weights"][name]) for name, it in record["weights"].items())
             error = _distance(record["weights"].values(), wanted.values())
-            assert error <= 1e-11 + tolerance * _distance(before.values(), wanted.values()), f"step {step} is wrong"
+            assert error <= tolerance * moved, f"step {step} is wrong"
             assert is_skipped or abs(record["norm"] - norm) <= tolerance * norm, f"step {step} has a wrong norm"
             assert (
                 not recipe.has_average or _distance(record["average"].values(), whole_weights(average).values()) < 1e-9
