@@ -80,6 +80,8 @@ class Fleet(NamedTuple):
     workers: int
     processes: int
     is_sharded: bool
+    steps: int | None
+    """In place of the model's own number."""
 
     @property
     def ranks(self) -> int:
@@ -124,6 +126,7 @@ def work(side: str, name: str, fleet: Fleet, folder: Path) -> None:
     torch.set_num_threads(1)
     torch.manual_seed(0)
     recipe = MODELS[name]()
+    recipe = recipe._replace(steps=fleet.steps or recipe.steps)
     first = sampled_weights(recipe.model)
     if side == "ddp" or fleet.processes > 1 or fleet.is_sharded:
         torch.distributed.init_process_group("gloo")
@@ -155,7 +158,7 @@ def run(side: str, name: str, fleet: Fleet) -> dict[str, Any]:
     )
     with tempfile.TemporaryDirectory() as folder:
         command = [*launcher, Path(__file__).resolve(), name, *sizes, f"--side={side}"]
-        command += ["--sharded"] * fleet.is_sharded
+        command += ["--sharded"] * fleet.is_sharded + [f"--steps={fleet.steps}"] * bool(fleet.steps)
         environment = os.environ | {"OMP_NUM_THREADS": "1", "GLOO_SOCKET_IFNAME": "lo"}
         done = subprocess.run(list(map(str, command)), cwd=folder, env=environment, capture_output=True, text=True)
         if done.returncode:
@@ -184,10 +187,11 @@ if __name__ == "__main__":
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--processes", type=int, default=1)
     parser.add_argument("--sharded", action="store_true")
+    parser.add_argument("--steps", type=int)
     parser.add_argument("--turns", type=int, default=3)
     parser.add_argument("--side", choices=["ddp", "instep"], help=argparse.SUPPRESS)
     arguments = parser.parse_args()
-    given = Fleet(arguments.workers, arguments.processes, arguments.sharded)
+    given = Fleet(arguments.workers, arguments.processes, arguments.sharded, arguments.steps)
     for each in arguments.models:
         if arguments.side:
             work(arguments.side, each, given, Path.cwd())
