@@ -23,7 +23,7 @@ RECIPES = {
     "mixed precision": (2, {"is_mixed": True, "optimizer": "SGD", "checkpoints": True}),
     "compiled": (2, {"compiles": True, "has_average": True, "evaluates": True}),
     "accumulating": (3, SHORT_LAST_STEP | {"holds_gradients_back": True, "samples": 62}),
-    "scaled": (4, {"has_scaler": True, "samples": 42, "overflows_in": 2}),
+    "scaled": (4, {"has_scaler": True, "batch": 1, "samples": 22, "overflows_in": 2}),
     "partly sharded": (2, SHORT_LAST_STEP | {"leaves_root_plain": True, "clip": 0.1}),
     "portable": (3, {"optimizer": "portable", "leaves_root_plain": True, "clip": 0.1, "overflows_in": 2}),
     "sums in the optimizer": (3, {"optimizer": "LARS", "overflows_in": 3}),
