@@ -51,7 +51,7 @@ Each was planted by itself in a copy of the package, and the tests were run.
 | each process judges by itself whether the gradient is finite | one skips the optimizer, and the group fails |
 | gradients that FSDP held back survive an abort | the weights after the repeated step |
 
-Two were not caught at first. The short step had three samples for three processes, so none repeated any, and it now has two. And no two samples in a row lack tokens, so one recipe now has a batch of one.
+Two were not caught at first. The short step had three samples for three processes, so none repeated any, and it now has two. And a mean over no tokens gave a gradient of zeros, so the tests' loss now gives NaN there, and one recipe has a batch of one.
 The trap of a paused process belongs to [the group's runtime](group-runtime.md).
 
 ## Speed

@@ -135,9 +135,9 @@ def summed_loss(model, samples, overflows=False):
     counts = torch.tensor([tokens_in([sample]) for sample in samples])
     targets = ((words * 2 + 1) % WORDS).masked_fill(torch.arange(LENGTH) >= counts[:, None], -100)
     words, targets = (it.to(next(model.parameters()).device) for it in (words, targets))
-    return nn.functional.cross_entropy(
-        model(words, overflows).flatten(0, 1).double(), targets.flatten(), reduction="sum"
-    )
+    logits = model(words, overflows).flatten(0, 1).double()
+    # As with a loss that is masked by a product, a mean over no tokens has a gradient of NaN.
+    return nn.functional.cross_entropy(logits, targets.flatten(), reduction="sum") + 0 * logits.sum()
 
 
 def move_buffer(model, samples):
