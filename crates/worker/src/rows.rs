@@ -9,13 +9,12 @@
 //! | rows and other bytes, or the rows of several | the owner of the first of those rows, once all have written theirs |
 //! | no rows | every process, since each has a copy |
 
-use std::hash::Hasher;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use instep_hash::Xxh3;
 use instep_protocol::audit::BLOCK_BYTES;
 use instep_protocol::saved::part_hash;
-use twox_hash::XxHash3_64;
 
 use crate::group::Group;
 use crate::shm::Mapping;
@@ -233,7 +232,7 @@ fn hash_parts(seed: u64, parts: &[&[u8]]) -> u64 {
     if let [only] = parts {
         return part_hash(seed, only);
     }
-    let mut hasher = XxHash3_64::with_seed(seed);
+    let mut hasher = Xxh3::new(seed);
     parts.iter().for_each(|part| hasher.write(part));
     hasher.finish()
 }
