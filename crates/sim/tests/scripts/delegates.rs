@@ -162,12 +162,15 @@ fn while_machines_vanish_a_silent_host_or_worker_is_removed_within_a_fifth_of_a_
 }
 
 #[test]
-fn one_that_stays_cut_off_is_removed_after_all_and_comes_back() {
+fn one_that_stays_cut_off_is_removed_only_once_its_peers_lose_it_too_and_comes_back() {
     fleet(12).play(|job| {
         job.run_steps(1);
         let cut = job.cut(&[Node::Host(4)], &[0, 1, 2].map(Node::Coordinator));
-        job.expect_within(ms(5_000), "it is removed", |job| members(job) == 11);
+        go_on(job, 100, 12);
+        let isolation = job.isolate_host(4);
+        job.expect_within(ms(1_000), "it is removed", |job| members(job) == 11);
         go_on(job, 10, 11);
+        job.end(isolation);
         job.end(cut);
         job.run_until_members(12);
     });
@@ -269,5 +272,19 @@ fn an_overload_that_is_over_does_not_delay_finding_a_loss() {
         job.run_into_next_step();
         job.power_off_host(7);
         job.expect_within(ms(450), "it is removed", |job| members(job) == 63);
+    });
+}
+
+#[test]
+fn a_host_goes_back_to_its_direct_link_after_a_long_cut() {
+    fleet(12).play(|job| {
+        job.run_steps(1);
+        let cut = job.cut(&[Node::Host(4)], &[0, 1, 2].map(Node::Coordinator));
+        go_on(job, 50, 12);
+        job.end(cut);
+        go_on(job, 10, 12);
+        // Its relays are among these.
+        (0..12).filter(|host| ![3, 4].contains(host)).for_each(|host| job.kill_host(host));
+        go_on(job, 10, 2);
     });
 }
