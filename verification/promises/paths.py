@@ -377,7 +377,7 @@ def only_the_leader_is_cut_off(job):
     for host, second in zip(job.hosts, (None, job.killed, job.paused, None)):
         epoch, other = job.newest("receipt")[-1]["epoch"], job.chance.choice(job.others(host))
         with unless_control(job, job.parted([host], job.coordinators)) as text:
-            time.sleep(1.2)  # A cut of over 4 s removes the host in any case.
+            time.sleep(1.2)
             since = now()
             if until(lambda: job.newest("receipt", since, [host]), 2) and job.newest("receipt")[-1]["epoch"] == epoch:
                 job.note("path", name=RELAYED)

@@ -314,8 +314,8 @@ impl Dispatcher {
         for (host, route) in &mut self.routes {
             let due = match &route.session {
                 Some(Session { stage: Stage::Dialling, heard, .. }) => *heard + DIAL,
-                Some(Session { stage: Stage::Open, delegate, relays, .. }) if delegate == host => {
-                    relays.given_up_at().unwrap_or(self.now)
+                Some(session @ Session { stage: Stage::Open, delegate, .. }) if delegate == host => {
+                    session.given_up_at().unwrap_or(self.now)
                 }
                 Some(session @ Session { stage: Stage::Open, .. }) => {
                     let sent = session.stream.unacknowledged_since().unwrap_or(self.now);

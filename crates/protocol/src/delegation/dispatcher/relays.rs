@@ -7,7 +7,7 @@
 //! | that the link has worked before the answer comes | the asking ends. The host is only slow, so its limit doubles for a while |
 //! | an answer that has overtaken the link, in either direction | all that the host may lack, and all that follows, goes through the relays too |
 //! | that the link works, after [`SHORTEST_USE`] | that ends |
-//! | that it still doesn't, after [`LONGEST_USE`] | the session is closed, and the host is as silent as it would have been |
+//! | that the relays too have brought no answer for [`GIVEN_UP_AFTER`] | the session is closed, and the host is as silent as it would have been |
 
 use std::time::Duration;
 
@@ -23,8 +23,8 @@ use crate::{HostId, Time};
 const RELAYS: usize = 2;
 const GRACE: Duration = ms(40);
 const SHORTEST_USE: Duration = ms(1_000);
-/// After a longer stall, a new connection is quicker than TCP's backoff.
-const LONGEST_USE: Duration = ms(4_000);
+/// After a longer stall in every way, a new connection is quicker than TCP's backoff.
+const GIVEN_UP_AFTER: Duration = ms(4_000);
 /// How long a slow host's limit stays doubled, and how often it can be doubled.
 const SLOWNESS: (Duration, u32) = (ms(5_000), 6);
 
@@ -52,13 +52,14 @@ impl Relays {
     fn doublings(&self, now: Time) -> u32 {
         if now < self.slowness.0 { self.slowness.1 } else { 0 }
     }
-
-    pub fn given_up_at(&self) -> Option<Time> {
-        self.stall.map(|stall| stall.since + LONGEST_USE)
-    }
 }
 
 impl Session {
+    pub(super) fn given_up_at(&self) -> Option<Time> {
+        let stall = self.relays.stall?;
+        Some(GIVEN_UP_AFTER + if stall.is_relayed { stall.since.max(self.quiet_since()) } else { stall.since })
+    }
+
     /// Up to when the direct link is known to have worked. While the relays carry messages too, that holds only for the way up.
     fn worked_until(&self) -> Time {
         self.quiet_since().min(self.relays.heard_directly)
