@@ -27,7 +27,7 @@ What failed:
 - **Counting the parcels that a relay passes on as its signs of life.** That hid the delays by which the leader knows an overload, and starved hosts were removed as late.
 - **Accepting relayed messages after the session was closed.** A host that stayed cut off then seemed well for another second, while it heard nothing.
 
-A cut of more than 4 s still removes the host. The simulator's scripts have relays only where they ask for them, since a script's hold picks one message off a link and can't see into a batch. Its random runs have them.
+A cut of more than 4 s removed the host at first, and [no longer does](takeover-time.md#a-host-that-stays-cut-off). The simulator's scripts have relays only where they ask for them, since a script's hold picks one message off a link and can't see into a batch. Its random runs have them.
 
 ## A shorter timeout
 The fast timeout applies within a minute of a loss that stayed one. It was twice the longest silence that had ended in that minute, and much counted that could never have had a member removed.

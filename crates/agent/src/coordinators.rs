@@ -167,7 +167,12 @@ impl Dialler {
                     continue;
                 }
                 Ok(Err(error)) if error.is_rejection() => (Dialled::Rejected, error.to_string()),
-                Ok(Err(error)) => (Dialled::Unanswered, error.to_string()),
+                Ok(Err(error)) => {
+                    if error.is_refusal() {
+                        self.event_sender.post(Event::Refused(self.link));
+                    }
+                    (Dialled::Unanswered, error.to_string())
+                }
                 Err(_) => {
                     limit = (2 * limit).min(LONGEST_DIAL);
                     (Dialled::Unanswered, "no answer".into())

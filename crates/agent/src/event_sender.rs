@@ -22,6 +22,8 @@ use crate::saver::Piece;
 pub enum Event {
     Linked(Link, Outbox, Arc<IndirectTraffic>),
     Unlinked(Link),
+    /// Nothing listens at the link's address.
+    Refused(Link),
     Heard(Link, ToHost),
     Say(Link, ToLeader),
     /// A host has dialled this one as its delegate.

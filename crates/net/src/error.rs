@@ -69,6 +69,11 @@ fn only(here: bool) -> &'static str {
 }
 
 impl Error {
+    /// Whether the other machine has answered that nothing listens at the address.
+    pub fn is_refusal(&self) -> bool {
+        matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::ConnectionRefused)
+    }
+
     /// Whether the two ends are set up differently, so that trying again won't help.
     pub fn is_rejection(&self) -> bool {
         matches!(

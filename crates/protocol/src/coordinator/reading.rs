@@ -141,6 +141,8 @@ impl Coordinator {
             self.cx.has_seen_stop |= from > 0 && is_this_run && self.cx.job.stopped && !may_be_lifted;
             self.cx.has_seen_job_led |= is_fresh && self.cx.job.job.is_some() && !self.cx.job.recovering;
         }
+        let expects_office = watch.expects_office(&self.cx);
+        self.early_scan.handle_read(&mut self.cx, expects_office);
         let is_better_placed = self.handover.poll_better_placed(&self.cx);
         let Context { job, config, .. } = &self.cx;
         if watch.wants_office(&self.cx, self.own_claim, is_better_placed) {

@@ -52,6 +52,7 @@ impl Host {
                 self.cx.out.push_back(Action::Exit(Exit::TurnedAway(why)))
             }
             ToHost::Ping { leading: false } if !leads => {
+                self.standbys.insert(link);
                 let (workers, has_followed) = (self.workers.len() as u32, self.job().is_some());
                 let reachable = Reachable { workers, hears_leader: self.has_live_leader(), has_followed };
                 self.cx.out.push_back(Action::Send(link, ToLeader::Reachable(reachable)));

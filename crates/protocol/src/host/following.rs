@@ -24,6 +24,15 @@ impl Host {
         self.cx.leader.take_if(|leader| *leader == link);
     }
 
+    /// The machine at this link's address has refused a new connection. A busy coordinator's machine would have accepted it.
+    pub fn handle_refused(&mut self, link: Link) {
+        if self.cx.leader.is_none() && self.welcomed_on.take_if(|leader| *leader == link).is_some() {
+            for &standby in self.standbys.iter().filter(|standby| **standby != link) {
+                self.cx.out.push_back(Action::Send(standby, ToLeader::LeaderExited(self.cx.job.term)));
+            }
+        }
+    }
+
     pub(super) fn has_live_leader(&self) -> bool {
         self.cx.leader.is_some() && self.cx.since(self.last_heard) < LEADER_SILENT
     }
@@ -116,6 +125,7 @@ impl Host {
         let is_new_leader = record.commit.ballot() != self.cx.job.commit.ballot();
         self.replace_record(record);
         (self.cx.leader, self.last_heard, self.cx.back_in_touch) = (Some(link), self.cx.now, self.cx.now);
+        self.welcomed_on = Some(link);
         self.cx.has_answered_inquiry = false;
         self.cx.starting_leader = None;
         self.cx.reported_finish = None;

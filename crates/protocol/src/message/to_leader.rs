@@ -99,4 +99,6 @@ pub enum ToLeader {
     LostCopies(Vec<crate::lost_copy::LostCopy>),
     /// This worker waits in `flush` with these hashes of the attempt's whole result. Answered with `ToHost::ConfirmedHash`.
     Confirm(AttemptId, crate::Serial, Hashes),
+    /// To a standby: the link to this term's leader has closed, and nothing listens at its address any more.
+    LeaderExited(crate::Term),
 }

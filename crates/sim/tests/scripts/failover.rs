@@ -1,6 +1,7 @@
 //! One leader takes over from another.
 
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
+use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, DecisionKind};
 use instep_sim::script::{Awaited, Hold, Node, Request, Script, Setup, ms, secs};
 
@@ -134,5 +135,51 @@ fn a_fence_that_the_ledger_lacks_is_known_as_its_own_after_many_restarts() {
         job.end(outage);
         job.expect_within(secs(5), "a term begins", |job| job.ledger().commit.id.term > term);
         job.settle();
+    });
+}
+
+fn like_the_main_job() -> Setup {
+    let setup = Setup { hosts: 6, coordinators: 3, store: true, store_delay: ms(50), ..Setup::default() };
+    Setup { finish: Finish::Advance, compute: ms(300), steady: true, fixed_pace: true, timings: 8, ..setup }
+}
+
+#[test]
+fn a_leader_that_has_exited_is_replaced_without_the_usual_wait() {
+    like_the_main_job().play(|job| {
+        job.run_for(secs(3));
+        let term = job.ledger().term;
+        job.kill_coordinator(job.leader().unwrap());
+        job.expect_within(ms(350), "a standby has claimed the office", |job| job.ledger().term > term);
+        job.settle();
+    });
+}
+
+#[test]
+fn the_successor_of_a_silent_leader_has_read_the_store_when_it_claims_the_office() {
+    like_the_main_job().play(|job| {
+        job.run_for(secs(3));
+        let old = job.leader().unwrap();
+        job.power_off_coordinator(old);
+        let claims = job.hold(move |it| matches!(it, Request::Append { coordinator, .. } if coordinator != old));
+        job.run_until("a standby claims the office", |job| job.is_holding(claims));
+        job.hold(|it| matches!(it, Request::Store { request: StoreRequest::GetRecord(_), .. }));
+        job.release(claims);
+        job.intercept("the fence", |it| {
+            matches!(it, Request::Store { request: StoreRequest::CreateRecord { .. }, .. })
+        });
+    });
+}
+
+#[test]
+fn a_leader_whose_links_are_all_reset_keeps_its_office() {
+    like_the_main_job().play(|job| {
+        job.run_for(secs(3));
+        let term = job.ledger().term;
+        let pause = job.pause_coordinator(job.leader().unwrap());
+        (0..6).for_each(|host| job.reset_links(host));
+        job.run_for(ms(350));
+        job.end(pause);
+        job.run_steps(10);
+        assert_eq!(job.ledger().term, term);
     });
 }

@@ -212,7 +212,7 @@ impl Leader {
             | ToLeader::StoreChecked { .. } => {
                 self.durability.handle_message(cx, host, message);
             }
-            ToLeader::Ping | ToLeader::Reachable(_) | ToLeader::Delegation(_) => {}
+            ToLeader::Ping | ToLeader::Reachable(_) | ToLeader::LeaderExited(_) | ToLeader::Delegation(_) => {}
             ToLeader::Report(..) | ToLeader::Ahead | ToLeader::Inventory(_) => {}
             ToLeader::Pieces(_) | ToLeader::Records(_) => {}
             ToLeader::TrialReadDone(attempt) => self.result_hashes.handle_trial_read_done(host, attempt),

@@ -35,7 +35,7 @@ fn recovery(is_trusted: bool) -> (Context, Recovery) {
         ..JobState::default()
     };
     cx.connect(host(2));
-    let mut recovery = Recovery::begin(&mut cx, None, is_trusted);
+    let mut recovery = Recovery::begin(&mut cx, None, is_trusted, None);
     let ballot = recovery.ballot;
     let answer = Inventory { promised: ballot, asked: ballot, promise: Promise::Synced, ..Inventory::default() };
     recovery.handle_inventory(&mut cx, host(2).id, Inventory { applied: Some(Step(0)), ..answer });
@@ -125,7 +125,7 @@ fn a_move_is_not_finished_from_a_closing_record_that_lacks_committed_steps() {
     let closing = Arc::make_mut(&mut cx.job.commit);
     (closing.is_closing, closing.store) = (true, Some("s3://new".into()));
     closing.id.generation = closing.id.generation.next();
-    let mut recovery = Recovery::begin(&mut cx, None, false);
+    let mut recovery = Recovery::begin(&mut cx, None, false, None);
     assert!(recovery.is_moving_to(&cx, Some("s3://new")));
     recovery.sightings.add(&Arc::new(ahead), None, "a host");
     assert!(!recovery.is_moving_to(&cx, Some("s3://new")));
