@@ -10,9 +10,9 @@ use std::time::Duration;
 use super::failure_detector;
 use super::failure_detector::FailureDetector;
 use super::link_reports::LinkReports;
+use super::verdict::Verdict;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::shared::limits::SPLIT;
 use crate::job_state::{Cause, JobState};
 use crate::membership::{HostMembers, Proposal};
 use crate::message::ToHost;
@@ -183,11 +183,12 @@ impl BrokenLinks {
         cx: &mut Context,
         detector: &mut FailureDetector,
         outside: &BTreeSet<HostId>,
+        verdict: Verdict,
     ) -> Proposal {
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
-        let (count, limit) = (outside.len(), SPLIT.usual.as_secs());
-        proposal
-            .because(format!("the fleet is split, and {count} hosts are outside its largest part (limit {limit} s)"));
+        let workers = cx.job.membership.workers().filter(|worker| outside.contains(&worker.host));
+        let what = format_args!("the fleet is split, and {} hosts were outside its largest part", outside.len());
+        verdict.carry_out(&mut proposal, workers, what);
         let any_inside = cx.job.membership.hosts.iter().map(|it| it.host.id).find(|host| !outside.contains(host));
         let ends = self.failing.iter().flat_map(|&Link(one, other)| [(one, other), (other, one)]);
         let unreached: BTreeMap<HostId, HostId> = ends.filter(|(_, other)| !outside.contains(other)).collect();

@@ -10,10 +10,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use super::verdict::Verdict;
 use crate::clock::ms;
 use crate::coordinator::shared::limits::SPLIT;
 use crate::membership::Membership;
 use crate::message::LinkReport;
+use crate::removal::RemovalCause;
 use crate::{HostId, Time};
 
 /// Reports are gathered for this long. If their cause is a death, the loss is known by then and explains them.
@@ -27,11 +29,11 @@ const REDIAL_AFTER: Duration = ms(3_000);
 const SETTLED_AFTER: Duration = ms(1_000);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Verdict {
+pub enum Remedy {
     FaultyLinks,
     Redial,
     /// The hosts outside the largest connected part. If there are none, every link that has failed is at fault.
-    Split(BTreeSet<HostId>),
+    Split(BTreeSet<HostId>, Verdict),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -113,24 +115,24 @@ impl LinkReports {
     }
 
     /// `None` while the open attempt is to go on.
-    pub fn judge(&mut self, now: Time, slack: Duration, membership: &Membership) -> Option<Verdict> {
+    pub fn judge(&mut self, now: Time, slack: Duration, membership: &Membership) -> Option<Remedy> {
         let oldest = self.standing.values().map(|standing| standing.since).min()?;
         let has_lasted = |time| now >= oldest + time + slack;
         if !self.are_many_unrelated() {
-            return has_lasted(GATHERING).then_some(Verdict::FaultyLinks);
+            return has_lasted(GATHERING).then_some(Remedy::FaultyLinks);
         }
         let stall = self.stall.get_or_insert(Stall { since: now, has_redialled: false });
         if !has_lasted(REDIAL_AFTER) {
             return None;
         }
         if !std::mem::replace(&mut stall.has_redialled, true) {
-            return Some(Verdict::Redial);
+            return Some(Remedy::Redial);
         }
         let is_surveyed = 2 * self.working.len() > membership.hosts.len();
         let is_settled = is_surveyed && now >= self.last_change + SETTLED_AFTER + slack;
-        let is_due = now >= stall.since + if is_settled { SPLIT.usual } else { SPLIT.cap + slack };
-        is_due
-            .then(|| Verdict::Split(if is_surveyed { self.outside_largest_part(membership) } else { BTreeSet::new() }))
+        let limit = if is_settled { SPLIT.usual } else { SPLIT.cap + slack };
+        let verdict = Verdict::of(RemovalCause::BrokenLink, now.saturating_sub(stall.since), limit)?;
+        Some(Remedy::Split(if is_surveyed { self.outside_largest_part(membership) } else { BTreeSet::new() }, verdict))
     }
 
     fn are_many_unrelated(&self) -> bool {
@@ -192,15 +194,20 @@ mod tests {
         reports.handle_report(ms(at), host(by), report, |_| true);
     }
 
-    fn judge(reports: &mut LinkReports, at: u64) -> Option<Verdict> {
+    fn judge(reports: &mut LinkReports, at: u64) -> Option<Remedy> {
         reports.judge(ms(at), Duration::ZERO, &fleet(1))
+    }
+
+    fn split(outside: std::ops::Range<u32>, waited: u64) -> Option<Remedy> {
+        let verdict = Verdict { cause: RemovalCause::BrokenLink, waited: ms(waited), limit: SPLIT.usual };
+        Some(Remedy::Split(outside.map(host).collect(), verdict))
     }
 
     #[test]
     fn any_number_of_links_of_three_hosts_are_at_fault() {
         let mut reports = LinkReports::default();
         (3..10).for_each(|by| report(&mut reports, 0, by, &[0, 1, 2], None));
-        assert_eq!([99, 100].map(|at| judge(&mut reports, at)), [None, Some(Verdict::FaultyLinks)]);
+        assert_eq!([99, 100].map(|at| judge(&mut reports, at)), [None, Some(Remedy::FaultyLinks)]);
     }
 
     #[test]
@@ -212,22 +219,22 @@ mod tests {
         }
         assert_eq!(judge(&mut reports, 5_000), None);
         report(&mut reports, 5_000, 8, &[9], None);
-        assert_eq!([7_999, 8_000].map(|at| judge(&mut reports, at)), [None, Some(Verdict::Redial)]);
+        assert_eq!([7_999, 8_000].map(|at| judge(&mut reports, at)), [None, Some(Remedy::Redial)]);
     }
 
     #[test]
     fn a_lasting_split_keeps_the_part_with_the_most_workers_once_the_reports_have_settled() {
         let mut reports = LinkReports::default();
         (0..4).for_each(|by| report(&mut reports, 0, by, &[by + 4], None));
-        assert_eq!(judge(&mut reports, 3_000), Some(Verdict::Redial));
+        assert_eq!(judge(&mut reports, 3_000), Some(Remedy::Redial));
         reports.next_attempt(ms(3_000), false, &fleet(1));
         (0..4).for_each(|by| report(&mut reports, 4_000, by, &[by + 4], Some(0)));
         (4..9).for_each(|by| report(&mut reports, 6_000, by, &[], Some(by + 1)));
         assert_eq!(judge(&mut reports, 9_999), None);
-        assert_eq!(judge(&mut reports, 10_000), Some(Verdict::Split((0..4).map(host).collect())));
+        assert_eq!(judge(&mut reports, 10_000), split(0..4, 10_000));
         let by_workers = reports.judge(ms(10_000), Duration::ZERO, &fleet(4));
-        assert_eq!(by_workers, Some(Verdict::Split((4..10).map(host).collect())));
+        assert_eq!(by_workers, split(4..10, 10_000));
         report(&mut reports, 10_000, 9, &[], Some(0));
-        assert_eq!([10_999, 11_000].map(|at| judge(&mut reports, at)), [None, Some(Verdict::Split([].into()))]);
+        assert_eq!([10_999, 11_000].map(|at| judge(&mut reports, at)), [None, split(0..0, 11_000)]);
     }
 }

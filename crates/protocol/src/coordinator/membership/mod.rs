@@ -11,3 +11,4 @@ pub mod link_reports;
 pub mod removal_log;
 pub mod stragglers;
 pub mod thin_lines;
+pub mod verdict;

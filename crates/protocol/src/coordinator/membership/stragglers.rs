@@ -5,9 +5,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::verdict::Verdict;
 use crate::WorkerId;
 use crate::clock::ms;
 use crate::cursor::Pace;
+use crate::removal::RemovalCause;
 
 /// A small job may have members with different duties, and can spare none.
 const LEAST_MEMBERS: usize = 16;
@@ -17,8 +19,6 @@ pub const LEAST_LAG: Duration = ms(100);
 /// It must do so in this many steps running, and have cost this much time in them. The worst step doesn't count, since it
 /// may be a hiccup. Once is enough for a known one.
 const HABIT: (u32, Duration) = (2, ms(900));
-/// The job must then be this many times as quick without the stragglers.
-pub const GAIN: f64 = 1.2;
 
 /// One member in one step.
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +27,14 @@ pub struct Runner {
     pub samples: u64,
     /// It was removed for being slow, and has only just returned. One that has kept up since may only have had a hiccup.
     pub known: bool,
+}
+
+/// The members to let go.
+pub struct Laggards {
+    pub workers: Vec<WorkerId>,
+    pub verdict: Verdict,
+    /// For how long they must stay out for that to cost as much as one more step with them.
+    pub absence: Duration,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -68,9 +76,8 @@ impl Stragglers {
         self.at_work.insert(worker, into_attempt);
     }
 
-    /// Ends a step, in which most of `members` (by rank) were done after `most`. Returns those to let go, and
-    /// for how long they must stay out for that to cost as much as one more step with them.
-    pub fn judge(&mut self, members: &[Runner], most: Duration, pace: Pace) -> Option<(Vec<WorkerId>, Duration)> {
+    /// Ends a step, in which most of `members` (by rank) were done after `most`.
+    pub fn judge(&mut self, members: &[Runner], most: Duration, pace: Pace) -> Option<Laggards> {
         let (at_work, habits) = (std::mem::take(&mut self.at_work), std::mem::take(&mut self.habits));
         for (worker, until) in at_work.iter().filter(|(_, until)| lags(**until, most)) {
             self.habits.insert(*worker, habits.get(worker).copied().unwrap_or_default().with(*until - most));
@@ -95,11 +102,10 @@ impl Stragglers {
             Some(share) => (ours + theirs) * rest.iter().map(|runner| runner.samples).max()? as f64 / share as f64,
             None => ours,
         };
-        let pays = samples_in_our_time / our_time.as_secs_f64() > GAIN * (ours + theirs) / their_time.as_secs_f64();
-        pays.then(|| {
-            let absence = (their_time - our_time).saturating_mul(((ours + theirs) / theirs.max(1.0)) as u32);
-            (slow.iter().map(|runner| runner.worker).collect(), absence)
-        })
+        let share = samples_in_our_time / (ours + theirs);
+        let verdict = Verdict::of_cost(RemovalCause::Straggler, their_time, our_time, share)?;
+        let absence = (their_time - our_time).saturating_mul(((ours + theirs) / theirs.max(1.0)) as u32);
+        Some(Laggards { workers: slow.iter().map(|runner| runner.worker).collect(), verdict, absence })
     }
 }
 
@@ -117,7 +123,7 @@ mod tests {
         let mut stragglers = Stragglers::default();
         (1..100).find_map(|step| {
             slow(step).into_iter().for_each(|(rank, time)| stragglers.handle_at_work(worker(rank), ms(time)));
-            let (gone, _) = stragglers.judge(&members, ms(300), Pace::default())?;
+            let gone = stragglers.judge(&members, ms(300), Pace::default())?.workers;
             Some((step, gone.iter().map(|worker| worker.serial).collect()))
         })
     }

@@ -16,9 +16,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::failure_detector::{FailureDetector, whole};
-use super::stragglers::{GAIN, Habit, lags};
+use super::stragglers::{Habit, lags};
+use super::verdict::Verdict;
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::shared::limits::GAIN;
 use crate::grid::{Grid, Shape};
 use crate::membership::{HostMembers, Membership, Proposal};
 use crate::message::{LineRate, LineResult, LineTest, ToHost};
@@ -196,17 +198,18 @@ impl ThinLines {
             Some((after, before)) => (step.work.mul_f64(after as f64 / before.max(1) as f64), staying + leaving),
             None => (step.work, staying),
         };
-        let pays = samples as f64 / (work + step.time_at(next_rate.unwrap_or(median))).as_secs_f64()
-            > GAIN * (staying + leaving) as f64 / (step.work + step.all_reduce).as_secs_f64();
+        let (without, share) =
+            (work + step.time_at(next_rate.unwrap_or(median)), samples as f64 / (staying + leaving) as f64);
+        let verdict = Verdict::of_cost(RemovalCause::ThinLine, step.work + step.all_reduce, without, share);
         let can_spare = thin.len() <= (tested.len() + unasked) / 4 && staying >= cx.job.min_members();
-        if !pays || !can_spare || cx.config.patience.is_some() {
+        let Some(verdict) = verdict.filter(|_| can_spare && cx.config.patience.is_none()) else {
             return cx.note(format!("warning: steps wait for the network, since {finding}"));
-        }
+        };
         self.fruitless = None;
-        proposal.because(finding);
+        let workers = thin.iter().flat_map(|(_, members)| members.workers());
+        verdict.carry_out(proposal, workers, format_args!("{finding}, so a step went on"));
         let test = step.test(LineRate(median.0 / 2).min(step.rate_for(quick_step.mul_f64(GAIN - 1.0))));
         for (rate, members) in thin {
-            proposal.remove_all(members.workers(), RemovalCause::ThinLine);
             cx.send(members.host.id, ToHost::LineTooThin(*rate, test));
             // An idle line may pass a short test on credit that a step soon uses up.
             detector.keep_out(cx.now, whole(members.host.id));

@@ -40,6 +40,8 @@ pub const SWAP_AFTER: Duration = ms(60_000);
 pub const MOST_SWAP_DOUBLINGS: u32 = 8;
 /// The least time that members whose loops have ended wait for the others.
 pub const AT_THE_END: Duration = ms(10_000);
+/// Stragglers and hosts with thin lines are let go if the job is this many times as quick without them.
+pub const GAIN: f64 = 1.2;
 /// How long a fleet may be split before its largest part goes on alone. The cap holds while the hosts' reports keep changing.
 pub const SPLIT: Limit = limit(10_000, 30_000);
 /// The cap on what an overload adds to every limit.
@@ -70,6 +72,7 @@ mod tests {
             ("a first step with", vec![s(GRACE_OF_MAJORITY), s(GRACE_OF_MINORITY)]),
             ("a step that nobody finishes", vec![s(SWAP_AFTER), times(MOST_SWAP_DOUBLINGS)]),
             ("a loop that goes on", vec![s(AT_THE_END)]),
+            ("a step with stragglers", vec![format!("{GAIN} times")]),
             ("a split fleet", vec![s(SPLIT.usual), s(SPLIT.cap)]),
             ("an overload", vec![s(SLACK), s(SLACK_AFTERWARDS.0), s(SLACK_AFTERWARDS.1)]),
             ("new links", vec![s(FOR_A_NEW_LINK)]),

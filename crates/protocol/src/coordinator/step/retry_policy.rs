@@ -7,7 +7,7 @@ use crate::coordinator::Context;
 use crate::coordinator::durability::Protection;
 use crate::coordinator::membership::broken_links::BrokenLinks;
 use crate::coordinator::membership::failure_detector::FailureDetector;
-use crate::coordinator::membership::link_reports::{Complaint, GATHERING, LinkReports, Verdict};
+use crate::coordinator::membership::link_reports::{Complaint, GATHERING, LinkReports, Remedy};
 use crate::cursor::Samples;
 use crate::job_state::{Body, Cause};
 use crate::membership::Proposal;
@@ -106,17 +106,17 @@ impl RetryPolicy {
         certain.or_else(|| Some(describe(cx, self.link_reports.any_complaint()?)))
     }
 
-    fn judge_links(&mut self, cx: &Context) -> Option<Verdict> {
+    fn judge_links(&mut self, cx: &Context) -> Option<Remedy> {
         // A host that has just woken needs a moment to answer its peers.
         if self.last_silence.is_some_and(|at| cx.since(at) < GATHERING) {
             return None;
         }
-        let verdict = self.link_reports.judge(cx.now, cx.fleet.slack(), &cx.job.membership)?;
+        let remedy = self.link_reports.judge(cx.now, cx.fleet.slack(), &cx.job.membership)?;
         self.has_link_failed = true;
-        if verdict != Verdict::Redial {
+        if remedy != Remedy::Redial {
             self.link_reports.failed_links().for_each(|link| self.links.handle_failure(link.by, link.about));
         }
-        Some(verdict)
+        Some(remedy)
     }
 
     pub fn decide(&mut self, cx: &mut Context, detector: &mut FailureDetector) -> Option<Body> {
@@ -126,8 +126,8 @@ impl RetryPolicy {
             self.last_silence = Some(cx.now);
             return None;
         }
-        let verdict = self.judge_links(cx);
-        if verdict.is_none() && self.broken.as_ref().is_none_or(|(_, since)| cx.since(*since) < GATHERING) {
+        let remedy = self.judge_links(cx);
+        if remedy.is_none() && self.broken.as_ref().is_none_or(|(_, since)| cx.since(*since) < GATHERING) {
             return None;
         }
         let cause = if self.aborted {
@@ -137,12 +137,14 @@ impl RetryPolicy {
         } else {
             Cause::Trouble(why)
         };
-        let mut proposal = match (&cause, verdict) {
-            (Cause::BrokenLink(_), Some(Verdict::Split(outside))) if outside.is_empty() => {
+        let mut proposal = match (&cause, remedy) {
+            (Cause::BrokenLink(_), Some(Remedy::Split(outside, _))) if outside.is_empty() => {
                 self.links.handle_relapse(cx.now);
                 self.links.separate(cx, detector, &self.link_reports)
             }
-            (Cause::BrokenLink(_), Some(Verdict::Split(outside))) => self.links.cut_off(cx, detector, &outside),
+            (Cause::BrokenLink(_), Some(Remedy::Split(outside, verdict))) => {
+                self.links.cut_off(cx, detector, &outside, verdict)
+            }
             (Cause::BrokenLink(_), _) => self.links.separate(cx, detector, &self.link_reports),
             _ => Proposal { changes: cx.job.epoch(), ..Proposal::default() },
         };

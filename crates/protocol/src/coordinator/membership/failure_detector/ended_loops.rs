@@ -1,10 +1,10 @@
 //! Members whose loops have ended while others go on, and members that go on after the others' loops have ended.
 
 use super::lateness::{LateMembers, hashing_time};
-use super::verdict::Verdict;
 use crate::Time;
 use crate::coordinator::Context;
 use crate::coordinator::ending::finish;
+use crate::coordinator::membership::verdict::Verdict;
 use crate::coordinator::shared::lateness::wait_at_end;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::members::Census;

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::reputation::{Reputation, Reputations};
-use super::verdict::Verdict;
 use crate::audit::{Duty, time_to_hash};
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::membership::first_step::{Activity, FirstStep, OVERDUE, Stall, Straggler};
-use crate::coordinator::membership::stragglers::{GAIN, LEAST_LAG, Runner, Stragglers};
+use crate::coordinator::membership::stragglers::{LEAST_LAG, Laggards, Runner, Stragglers};
+use crate::coordinator::membership::verdict::Verdict;
 use crate::coordinator::shared::lateness::lateness;
 use crate::coordinator::shared::limits::{MOST_DOUBLINGS, RETURNING};
 use crate::coordinator::shared::members;
@@ -139,16 +139,16 @@ impl LateMembers {
         let spare = members.len().saturating_sub(proposal.leave.len() + job.min_members());
         // Those who wait for a step's commit begin the next one after those who advance, however quick they are.
         let began_apart = job.step(job.agreed).is_some_and(|last| last.finishes.commit && last.finishes.advance);
-        let may_go =
-            |(slow, _): &(Vec<WorkerId>, _)| slow.len() <= spare && cx.config.patience.is_none() && !began_apart;
-        let Some((slow, absence)) = self.stragglers.judge(&members, most, job.pace).filter(may_go) else { return };
-        let first = job.membership.whereabouts(slow[0]);
-        let limit = format!("limit: the job is {GAIN} times as quick without them");
-        proposal.because(format!("{} cost more time than they were worth, among them {first} ({limit})", slow.len()));
-        for worker in slow {
-            reputations.bar_straggler(cx, worker, absence);
-            proposal.remove(worker, RemovalCause::Straggler);
-        }
+        let may_go = |it: &Laggards| it.workers.len() <= spare && cx.config.patience.is_none() && !began_apart;
+        let Some(Laggards { workers, verdict, absence }) =
+            self.stragglers.judge(&members, most, job.pace).filter(may_go)
+        else {
+            return;
+        };
+        workers.iter().for_each(|worker| reputations.bar_straggler(cx, *worker, absence));
+        let (count, first) = (workers.len(), job.membership.whereabouts(workers[0]));
+        let what = format_args!("{count} cost more time than they were worth, among them {first}, and were at work");
+        verdict.carry_out(proposal, workers, what);
     }
 
     /// A member in a `flush` or a `commit` looks as if it were computing, but its wait is the job's. Neither it nor those who wait for

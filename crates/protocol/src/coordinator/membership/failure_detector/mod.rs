@@ -6,7 +6,6 @@ mod ended_loops;
 mod lateness;
 mod reputation;
 mod silence;
-mod verdict;
 
 use std::time::Duration;
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use super::reputation::{Reputations, whole};
-use super::verdict::Verdict;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::membership::failure_timeout::{FALSE_SUSPICION, FailureTimeout, Subject, longest_silence};
+use crate::coordinator::membership::verdict::Verdict;
 use crate::coordinator::shared::limits::{OWN_SILENCE, SELF_DOUBT};
 use crate::coordinator::shared::members::Census;
 use crate::membership::{Membership, Proposal};

@@ -4,10 +4,11 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use crate::WorkerId;
+use crate::coordinator::shared::limits::GAIN;
 use crate::membership::Proposal;
 use crate::removal::RemovalCause;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Verdict {
     pub cause: RemovalCause,
     pub waited: Duration,
@@ -19,6 +20,13 @@ impl Verdict {
     /// `None` while the wait is within the limit.
     pub fn of(cause: RemovalCause, waited: Duration, limit: Duration) -> Option<Self> {
         (waited >= limit).then_some(Self { cause, waited, limit })
+    }
+
+    /// The verdict on members that make a step take `step`. Without them it would take `without`, and get through `share` of
+    /// its samples. `None` unless the job would then be [`GAIN`] times as quick.
+    pub fn of_cost(cause: RemovalCause, step: Duration, without: Duration, share: f64) -> Option<Self> {
+        let limit = Duration::try_from_secs_f64(without.as_secs_f64() * GAIN / share).ok()?;
+        (step > limit).then_some(Self { cause, waited: step, limit })
     }
 
     /// Removes the workers. `what` says who did what, and the log and `status` go on with the wait and the limit.
