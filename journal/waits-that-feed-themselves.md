@@ -12,7 +12,7 @@ An independent review found three limits that grew by their own effect.
 | The silent loss of 30% of 224 real hosts was acted on after 4.4 s. | The leader waits half its slack before it reroutes the group of a lost delegate. That wait then counted as the group's delay, and the slack is three times the delay. |
 
 The rule now is that a wait which the leader has caused is no evidence, and that every limit has a cap. `coordinator/shared/limits.rs` has them all, and a test compares the manual's table with it.
-The detectors of silence, lateness, a first step, idle members and ended loops give one kind of `Verdict`, which logs the wait and the limit. The real run had logged no limit, so its cause had to be found in the simulator.
+The detectors of silence, lateness, a first step, idle members and ended loops give one kind of `Verdict`, which logs the wait and the limit. Stragglers, thin lines and a split fleet have since joined them. A single broken link has not, since it is judged by a count of failures and not by a time. The real run had logged no limit, so its cause had to be found in the simulator.
 
 ## A slow joiner
 A worker that needs ever longer looks, at each try, like one that needs a little more. So no rule can let every slow first step through and also bound the wait.

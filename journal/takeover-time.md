@@ -1,0 +1,50 @@
+# The time of a takeover
+
+Status: current.
+
+## The problem
+A leader's death left 1.3 s between two steps of the main job, and the aim was 0.8 s, without deposing a healthy leader more often. **That aim is not shown to be met.** By the code, the gap has these parts:
+
+| part | ms |
+| --- | --- |
+| from the last step to the death | 150 on average |
+| the standby's patience, its jitter, and its reads every 80 ms | 550 + about 110 |
+| four requests to the store in a row: a listing, the newest record, the fence and a second listing | about 280 |
+| the claim, the checkpoint and the repeated exchange | about 100 |
+
+## Options
+| option | outcome |
+| --- | --- |
+| A shorter patience | Not built. A busy leader looks like a lost one, so it would be deposed more often. |
+| The standby dials the leader itself | Not built. A leader's address may be a loopback or a shared one, so a refusal would prove nothing. |
+| Hosts report that their links have closed | Not built. A middlebox can reset them all while the leader only pauses. |
+| **Hosts report that the address which welcomed them refuses a new connection** | Chosen. If most members' hosts say so, a standby claims the office after one quiet read. It helps after a crash or a restart, and not when the machine is lost. |
+| **The standby lists the store and reads its newest record in the last 250 ms of its patience** | Chosen. It should take two of the four requests off the path of a silent loss. The scan is dropped if the ledger moves, so it knows as much as one just after the claim. |
+| Agree steps before the fence is confirmed | Not built. It would save the other two requests, but the fence says which agreed steps the term keeps. |
+
+## Results
+A drill had 6 hosts of 2 workers with the main job's model, pace and store, and lost its leader every 8 to 9 s. The machine had a load of 60 to 100 on 32 cores, so these figures are rough. Both versions ran at the same time, with two seeds and 12 takeovers each. All runs passed, and none removed a host or had a needless change of leader.
+
+| ms between steps: least, median, most | before | after |
+| --- | --- | --- |
+| the leader is killed | 1,038; 1,767; 5,629 | 639; 1,272; 2,190 |
+| it vanishes | 608; 1,453; 5,191 | 1,077; 1,407; 5,221 |
+
+In one of those runs, the term began 310 to 770 ms after the claim. The early scan's gain is within this noise. Only a script shows that it happens. Nothing was measured on a quiet machine, or with 100 kept steps, on which no takeover [waits any more](long-listings.md).
+
+What is left:
+- The gaps of 3 to 5 s are probably the standby's margin, which counts the last takeover as a late pulse, four times over. That protects a successor that is slow to begin, and it matters only if leaders are lost within seconds of each other.
+- A quick successor may meet the dead leader's last put. Its fence then fails, and it scans the store again. One takeover that skipped a term, as that would, took 660 ms from the claim.
+- A host with one name for all coordinators has no link to a standby, so it reports no exit.
+
+## A job's first loss
+It still waits 300 ms, where later ones wait 150. Using the silences of the last minute for the first loss too would remove a host at its first stall of 150 to 300 ms, and the main job's healthy hosts [have such stalls](failure-detector.md#a-shorter-timeout). So it was left alone.
+
+## A host that stays cut off
+Its relays were given up after 4 s, since a new connection is quicker than TCP's backoff. But the host was then removed, and stayed out for the rest of the cut. Now they are given up only after 4 s without an answer.
+
+Two things still end it. New relays are named on the direct link, so the host is removed once both of its own are lost. And the stalled connection is kept, with a growing queue, until the kernel gives it up after about 15 minutes.
+The better design would dial a new direct link while the relays carry the messages, and name new relays through the old ones. That was not built.
+
+## Tests
+The last three scripts of `failover.rs`, and in `delegates.rs` the two about a long cut.
