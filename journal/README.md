@@ -37,6 +37,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Workers that keep giving a step up, and what `timeout` counts](giving-a-step-up.md)
 - [The step on a GPU](gpu-step.md)
 - [A grid of stable slots](grid.md)
+- [The runtime's side of a worker with several processes](group-runtime.md)
 - [Proving the token, and TLS without certificates](handshake.md)
 - [Herds: many hosts that need the state at once](herds.md)
 - [Histories that no design can tell apart](indistinguishable-histories.md)
@@ -60,6 +61,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Whom to wait for](patience.md)
 - [Measuring the peers fairly](peers.md)
 - [Shared memory that a GPU has pinned](pinned-memory.md)
+- [An AdamW with the same bits on every machine](portable-adamw.md)
 - [The Python front](python-front.md)
 - [The quorum rule for a job without a store](quorum-rule.md)
 - [The real size on two hosts](real-size.md)
@@ -69,6 +71,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [What decides the rounding of `apply`](rounding.md)
 - [How rounds are cut](rounds.md)
 - [The rules in detail](rules-in-detail.md)
+- [`--save-every`: snapshots at an interval, and no log](save-every.md)
 - [Saving behind the next step](saving-behind.md)
 - [Running under a scheduler](schedulers.md)
 - [Scripted scenarios](scripted-scenarios.md)
@@ -85,6 +88,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Exporting in bounded memory](streaming-export.md)
 - [The structure of the coordinator](structure.md)
 - [Summing fast, with bits that ignore timing](summation.md)
+- [The time of a takeover](takeover-time.md)
 - [How long the tests take](test-time.md)
 - [Tests that ask for no pace](tests-without-a-pace.md)
 - [A host with a thin line](thin-lines.md)

@@ -45,6 +45,11 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     }
     let layout = Arc::new(lay_out(args, &workload)?);
     check_store(args, &workload, &layout)?;
+    if args.stand_in != StandIn::Rust && workload.fleet.has_groups() {
+        return Err(
+            "only the stand-in in Rust forms groups\nhint: leave out --stand-in, or fleet.processes_per_worker".into(),
+        );
+    }
     if args.stand_in == StandIn::Torch {
         instep_standin::check_fits_torch(&workload)?;
     }
@@ -181,6 +186,7 @@ fn secure_disks(args: &Args, workload: &mut Workload, layout: &Layout, progress:
 fn commands(args: &Args, workload: &Workload) -> Result<Commands, String> {
     let program = std::env::current_exe().map_err(|error| format!("can't find this program: {error}"))?;
     let etcd = (workload.fleet.coordinators > 1).then(instep_storage::etcd_member::binary).transpose();
+    let save_every = workload.fleet.save_every_s.map(|seconds| format!("--save-every {seconds}"));
     let words = |flags: &[String]| {
         let no_tls = args.security.no_tls.then(|| "--no-tls".to_owned());
         flags.iter().flat_map(|flags| flags.split_whitespace()).map(str::to_owned).chain(no_tls).collect()
@@ -192,12 +198,13 @@ fn commands(args: &Args, workload: &Workload) -> Result<Commands, String> {
         program,
         etcd: etcd.map_err(|error| format!("{error}\nhint: with --set fleet.coordinators=1, a drill needs none"))?,
         rejoining: false,
+        fleet: workload.fleet.clone(),
         coordinators: workload.fleet.coordinators,
         store: args.store.clone(),
         is_own_store: workload.fleet.store && args.store.is_none(),
         token: token(args)?,
         no_tls: args.security.no_tls,
-        coordinator_flags: words(&args.coordinator_flags),
+        coordinator_flags: words(&[&args.coordinator_flags, save_every.as_slice()].concat()),
         agent_flags: words(&args.agent_flags),
     })
 }
