@@ -93,6 +93,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The structure of the coordinator](structure.md)
 - [Summing fast, with bits that ignore timing](summation.md)
 - [Summing each stripe as soon as it is on the host](summing-ahead.md)
+- [The time of a takeover](takeover-time.md)
 - [How long the tests take](test-time.md)
 - [Tests that ask for no pace](tests-without-a-pace.md)
 - [A host with a thin line](thin-lines.md)

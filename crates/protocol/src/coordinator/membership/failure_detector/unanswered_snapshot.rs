@@ -6,9 +6,9 @@
 use std::time::Duration;
 
 use super::lateness::overdue_after;
-use super::verdict::Verdict;
 use crate::WorkerId;
 use crate::coordinator::Context;
+use crate::coordinator::membership::verdict::Verdict;
 use crate::coordinator::shared::members::Census;
 use crate::membership::Proposal;
 use crate::removal::RemovalCause;
