@@ -80,6 +80,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Scripted scenarios](scripted-scenarios.md)
 - [Scripts from DDP](scripts-from-ddp.md)
 - [Sharded and streamed data](sharded-data.md)
+- [Sharded and replicated models in a group](sharded-models.md)
 - [Two leaders, or two jobs, in a store that has lost records](shared-store.md)
 - [The simulator, and what it found](simulator.md)
 - [Copying a snapshot's slices](snapshot-copy.md)
@@ -92,6 +93,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The structure of the coordinator](structure.md)
 - [Summing fast, with bits that ignore timing](summation.md)
 - [Summing each stripe as soon as it is on the host](summing-ahead.md)
+- [The time of a takeover](takeover-time.md)
 - [How long the tests take](test-time.md)
 - [Tests that ask for no pace](tests-without-a-pace.md)
 - [A host with a thin line](thin-lines.md)

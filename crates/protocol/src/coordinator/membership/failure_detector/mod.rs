@@ -7,7 +7,6 @@ mod lateness;
 mod reputation;
 mod silence;
 pub mod unanswered_snapshot;
-mod verdict;
 
 use std::time::Duration;
 
