@@ -58,7 +58,7 @@ The kernel keeps the page tables of every address that was used, so a state goes
 - Four mistakes were planted, and each failed its test: a worker that is awake if any process is, no comparison of the processes' hashes, no check that parts cover a tensor, and no padding.
 
 ## Goodput
-The main job's goodput with groups of four should be within 0.02 of that without. **That has not been shown.** These are single runs of `lumenfold.toml`, cut down to eight shared cores of a machine whose load was 65 to 77. All passed the checker.
+The main job's goodput with groups of four should be within 0.02 of that without. **That has not been shown.** These are single runs of `lumenfold.toml`, cut down to eight shared cores of a machine whose load was 65 to 77. Two stray processes were spinning on those cores. All passed the checker.
 
 | hosts, seconds | 4 plain workers a host | 1 group of 4 | 1 plain worker |
 | --- | --- | --- | --- |
@@ -73,4 +73,5 @@ If a quiet machine shows a gap too, the next thing to try is one order for `appl
 - A group carries its gradients into a new attempt only at its next meeting, so that step's rounds begin later.
 - The last process to submit combines all K copies of a whole tensor. Large tensors belong in parts.
 - PyTorch's store listens on every interface, although its address is loopback.
+- A follower under a wrapper script does not die with its agent, as the head does. It ends at its next meeting, or when its collective fails.
 - The stand-ins in Python form no groups.
