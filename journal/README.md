@@ -161,6 +161,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The last second readings](readings/final.md)
 - [Second readings](readings/first-round.md)
 - [Second readings: tests that failed now and then, and two smaller changes](readings/flakes.md)
+- [Second readings: groups, sharding, relays and last copies](readings/growth.md)
 - [Second reading: a notice during a takeover, and the end of a job in its store](readings/handover.md)
 - [Second readings: the hash after `apply`](readings/hashes.md)
 - [Second readings of the tests replaced with the fixes for last copies, the store and the closed state](readings/last-copies.md)
