@@ -137,6 +137,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The figures for goodput, and what stands in the way](runs/figures-goodput.md)
 - [The figures for PyTorch and the trainers](runs/figures-pytorch.md)
 - [The figures of wide fleets](runs/figures-width.md)
+- [The main job with the watch](runs/goodput-with-the-watch.md)
 - [Hostile input, fuzzing and the soak, up to 759261fb](runs/hardening.md)
 - [Long sweeps of the new design](runs/long-sweeps.md)
 - [Measurements up to 759261fb](runs/performance.md)

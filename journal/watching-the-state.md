@@ -20,6 +20,7 @@ The members still hash their shares after `apply` and at the end of each step. S
 | --- | --- |
 | Another mapping of the same pages | Only private, anonymous pages are watched. |
 | A device's writes | Nothing is watched in a process that has mapped a device or pinned memory. That is looked up when the arrays move, and every 64 results. |
+| A replica whose arrays are not all of its state | Only one that gives `keep_arrays` is watched: that of `instep.join`, and the stand-in's. A group of processes is not. |
 | PyTorch frees or moves a storage that a view refers to | `instep.torch` is never watched. |
 | The loop replaces an array | The result's arrays are kept until the next `apply`. |
 | Pages are discarded or remapped | `PAGEMAP_SCAN` shows that they have lost their protection. A worker that then needs the hash fails with a `UsageError`. |
@@ -41,7 +42,7 @@ The figures are from a quiet AMD EPYC with 32 cores, one run each. The time mark
 | A quicker hash | | | Not run in the job. The hash reads 4.2 GB/s there, against 14.5 alone, so it waits for memory. A port that reads ahead gains 15% at best on this processor, which is 0.45 of the 3.7 ms. |
 | Hash behind the loop, on another thread | | | It costs the same processor time, which is what the main job lacks. |
 
-In medium.toml the watch alone took the median step from 393.5 to 380.0 ms.
+[The whole job's figures](runs/goodput-with-the-watch.md) are from three runs. In medium.toml the watch alone took the median step from 393.5 to 380.0 ms.
 
 ## Without privileges
 We tried each mode as the user `nobody`, on Linux 7.3 with `vm.unprivileged_userfaultfd=0`, with a `read` into a protected page.
