@@ -1,6 +1,8 @@
 """Every kind of Python state reaches the other workers whole: before step 1, and from a snapshot taken later."""
 
 import collections
+import ctypes
+import mmap
 import os
 
 import ml_dtypes
@@ -148,6 +150,19 @@ def test_a_joiner_with_another_shape_or_fewer_arrays_is_turned_away(cluster):
     assert cluster.status()["epoch"] == epoch
 
 
+PROT_NONE, MAP_FIXED_NOREPLACE = 0, 0x100000
+
+
+def forbid(address, size):
+    """Any read of these freed pages then faults, and no later allocation can hide that by taking their place."""
+    first, libc = address // mmap.PAGESIZE * mmap.PAGESIZE, ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_size_t
+    libc.mmap.argtypes = [ctypes.c_size_t, ctypes.c_size_t, ctypes.c_int, ctypes.c_int, ctypes.c_int, ctypes.c_long]
+    assert (
+        libc.mmap(first, size, PROT_NONE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0) == first
+    )
+
+
 def share_a_tensor():
     import torch
 
@@ -156,11 +171,16 @@ def share_a_tensor():
         for step in job.steps(until=8):
             step.advance()
             if step.number == 6:
+                address = state["w"].data_ptr()
                 state["w"].share_memory_()
+                forbid(address, state["w"].nbytes)
 
 
 @pytest.mark.cold
-@pytest.mark.xfail(raises=AssertionError, reason="journal/bugs/storage-that-moves-between-steps.md")
+@pytest.mark.xfail(raises=ChildProcessError, reason="journal/bugs/storage-that-moves-between-steps.md")
 def test_a_loop_may_move_a_tensor_to_shared_memory(cluster):
     # The C library then returns the old memory to the kernel at once.
-    cluster.finish(cluster.host(share_a_tensor, env={"MALLOC_MMAP_THRESHOLD_": "65536"}, patience=60))
+    host = cluster.host(share_a_tensor, env={"MALLOC_MMAP_THRESHOLD_": "65536"}, patience=60)
+    if host.wait() and "SIGSEGV" in host.output():
+        raise ChildProcessError(host.output())
+    cluster.finish(host)
