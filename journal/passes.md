@@ -41,7 +41,7 @@ rustls 0.23 copies a byte once on the way out and three times on the way in. `me
 | option | result |
 | --- | --- |
 | Its unbuffered interface | Read, and not built. It saves one copy on the way in and adds one on the way out. |
-| rustls 0.24, which decrypts in place and saves two copies | Built, on the branch `rustls-0.24`. **No gain:** 361, 361 and 352 ms against 361, 360 and 363 for four hosts, and 200, 192 and 235 against 230, 173 and 221 for two. It is also a prerelease, whose newest version did not compile with its own providers. |
+| rustls 0.24, which decrypts in place and saves two copies | Built, in the commit `25a9bf82`. **No gain:** 361, 361 and 352 ms against 361, 360 and 363 for four hosts, and 200, 192 and 235 against 230, 173 and 221 for two. It is also a prerelease, whose newest version did not compile with its own providers. |
 | AWS-LC where there is AVX-512 | Chosen, for the cipher only. On the Xeon it ran at 10.5 GB/s against ring's 6.7, and took a prototype's step from 345 to 299 ms. On the Zen 3 it runs at 4.1 against 7.3, so the choice is made at run time. **It was not timed in this form.** It adds 80 core-seconds to a build, and needs only a C compiler. A small program with it built for glibc 2.28 as the wheel does, with its AVX-512 code. |
 
 We had expected a tenth from 0.24. We suppose that a copy within the cache is nearly free, and that the time goes to the first touch of each new chunk, whichever pass makes it. No counter was read. Chunks that stay in the cache are the next thing to try.

@@ -20,7 +20,7 @@ The 18 ms were chosen beforehand, from a chunk's transit of 40 ms at p99 on [ear
 | 252 with almost no noise | | 319 |
 
 ## The options
-Each figure is one simulated run of 60 or 100 calm steps with a last round of 256 KiB. A mean of so few is good to about 5 ms. The variables are on the branch `goodput-wide`.
+Each figure is one simulated run of 60 or 100 calm steps with a last round of 256 KiB. A mean of so few is good to about 5 ms. The variables are in the commit `3ec907a9`.
 The quiet hosts were placed with knowledge of their noise, so those rows are bounds.
 
 | mean step of 252 hosts, ms | no limit on the lines | 200 MB/s for each host |
