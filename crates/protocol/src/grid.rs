@@ -20,6 +20,8 @@ use crate::membership::Membership;
 /// After this many levels a host has so small a share of the bytes that one owner can take them from its whole circle.
 const SCATTER_LEVELS: usize = 2;
 
+static X_TOP: std::sync::LazyLock<usize> =
+    std::sync::LazyLock::new(|| std::env::var("X_TOP").map_or(0, |it| it.parse().unwrap()));
 /// What the order of summation depends on, besides the membership.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Shape {
@@ -79,6 +81,9 @@ struct Level {
 
 impl Level {
     fn new(index: usize, hosts: usize, radix: usize) -> Self {
+        if index >= SCATTER_LEVELS && hosts <= *X_TOP {
+            return Self { hosts, circles: 1, hubs: 1, radix };
+        }
         if index >= SCATTER_LEVELS {
             return Self { hosts, circles: hosts.div_ceil(radix), hubs: 1, radix };
         }

@@ -18,6 +18,7 @@ mod ledger;
 mod lines;
 mod nemesis;
 mod net;
+mod noise;
 mod operator;
 mod oracle;
 mod processor;

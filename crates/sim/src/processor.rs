@@ -1,6 +1,6 @@
 //! Processor time: a process handles one event after another, and each message and handshake takes a while.
 //!
-//! Events take no time unless a script has starved the process.
+//! Events take no time unless a script has starved the process, or made its machine noisy.
 
 use std::time::Duration;
 
@@ -48,6 +48,12 @@ impl World {
     /// Returns the event if it is to be handled now. Otherwise it comes again when it has had its turn.
     pub fn await_processor(&mut self, mut event: Event) -> Option<Event> {
         let now = self.now;
+        if let Event::Agent(pid, _) = &event
+            && let Some(until) = self.noise.get_mut(self.homes[*pid]).and_then(|noise| noise.stalled_until(now))
+        {
+            let processor = &mut self.machines[self.homes[*pid]].processor;
+            processor.busy_until = processor.busy_until.max(until);
+        }
         let turn = match &mut event {
             Event::Agent(pid, input) => self.machines[self.homes[*pid]].processor.enqueue(now, |costs| match input {
                 agent::Input::Peer(_, PeerPacket::Greeting(_) | PeerPacket::Proof(_)) => costs.handshake,

@@ -136,6 +136,8 @@ pub struct Scenario {
     pub ballast: Option<u64>,
     /// See [`Rarity::Planned`].
     pub is_planned: bool,
+    /// See [`crate::script::Setup::is_regular`].
+    pub is_regular: bool,
     /// Learners join from the members' memory, as they would if steps were large.
     pub prefers_frozen_states: bool,
     /// The state's words, and how many bytes each is said to have. Large ones make several slices, and tiny ones make
@@ -233,6 +235,7 @@ impl Scenario {
             tensors: rng.u32(1..=4).max(if is_planned { 4 } else { 1 }),
             renames: renames && !is_planned,
             is_planned,
+            is_regular: false,
             ballast: (ballast && !marathon && !is_planned).then_some(5),
             prefers_frozen_states: steps % 3 == 1 || mix.always_has(Rarity::FrozenStates),
             words: rng.u64(1..=5),

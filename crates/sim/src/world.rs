@@ -127,6 +127,8 @@ pub struct World {
     /// Each worker's shared memory.
     pub arenas: Vec<Arena>,
     pub net: Net,
+    /// By machine. Only scripts set this.
+    pub noise: Vec<crate::noise::Noise>,
     pub lines: Lines,
     pub copy_time: CopyTime,
     pub ledgers: [Ledger; 3],
@@ -200,6 +202,7 @@ impl World {
             homes: Vec::new(),
             arenas: Vec::new(),
             net,
+            noise: Vec::new(),
             lines: Lines::default(),
             knowledge: Vec::new(),
             ledgers: Default::default(),

@@ -44,6 +44,7 @@ pub use self::setup::Setup;
 use crate::cluster::Cluster;
 use crate::ledger::LedgerId;
 pub use crate::lines::Route;
+pub use crate::noise::measured_theft;
 pub use crate::processor::Costs;
 pub use crate::storage::{DiskContents, StoreContents, StoreId};
 pub use crate::world::ms;

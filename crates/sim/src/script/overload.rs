@@ -4,6 +4,7 @@ use instep_protocol::HostId;
 
 use super::{Costs, Ongoing, Script};
 use crate::nemesis::Reach;
+use crate::noise::Noise;
 
 impl Script {
     /// The host through which this one speaks to the leader, which may be itself.
@@ -22,6 +23,18 @@ impl Script {
                 node.processor.starved_until = until;
             }
         })
+    }
+
+    /// From now on, a hypervisor takes these shares of the hosts' time.
+    pub fn steal_time(&mut self, shares: &[f64], seed: u64) {
+        let (now, mut rng) = (self.now(), fastrand::Rng::with_seed(seed));
+        self.cluster.world.noise = shares.iter().map(|share| Noise::new(*share, rng.u64(..), now)).collect();
+    }
+
+    pub fn hosts_by_slot(&self) -> Vec<usize> {
+        let membership = &self.ledger().membership;
+        let slots = membership.slots.by_zone(&membership.hosts).concat();
+        slots.into_iter().map(|index| self.cluster.world.homes[membership.hosts[index].host.id.boot as usize]).collect()
     }
 
     /// One host has too little processor time.

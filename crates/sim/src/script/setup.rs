@@ -11,6 +11,7 @@ use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
 use instep_protocol::membership::Limits;
 use instep_protocol::message::DecisionKind;
+use instep_reduce::Tuning;
 
 use super::faults::NEVER;
 use super::perturbation::Perturbation;
@@ -58,6 +59,8 @@ pub struct Setup {
     pub keep: Option<KeepPolicy>,
     /// Each step has half a megabyte of results, and not a few bytes.
     pub large_steps: bool,
+    /// Every step is as one of wide.toml near its end, and is exchanged as the real agent would.
+    pub is_regular: bool,
     /// How every worker ends its steps.
     pub finish: Finish,
     /// In place of that, every fourth worker calls `commit` and the others `advance`.
@@ -118,6 +121,7 @@ impl Default for Setup {
             save: SaveMode::Auto,
             keep: None,
             large_steps: false,
+            is_regular: false,
             finish: Finish::Commit,
             mixes_finishes: false,
             commits_one_in: None,
@@ -205,6 +209,7 @@ impl Setup {
         const WORDS: u64 = 4;
         let perturbation = if self.fixed_pace { &Perturbation::numbered(0) } else { perturbation };
         let members = self.hosts as u32 * self.workers_per_host;
+        let small_parts = Tuning { direct_up_to: 48, radix: 6, intake: 4096, links: 1, window: 2 };
         Scenario {
             crews: vec![self.workers_per_host; self.hosts + self.spares + self.late_hosts],
             coordinators: self.coordinators,
@@ -234,10 +239,11 @@ impl Setup {
             zones: self.zones,
             lanes: self.lanes,
             grouping: self.grouping,
-            tuning: instep_reduce::Tuning { direct_up_to: 48, radix: 6, intake: 4096, links: 1, window: 2 },
+            tuning: if self.is_regular { Tuning::default() } else { small_parts },
             tensors: 2,
             renames: false,
             is_planned: false,
+            is_regular: self.is_regular,
             ballast: self.large_steps.then_some(1),
             prefers_frozen_states: self.prefers_frozen_states,
             words: WORDS,

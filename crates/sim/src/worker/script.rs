@@ -53,6 +53,9 @@ fn signature(name: String, dtype: DType, op: Op, shape: &[u64]) -> Signature {
 
 /// All members have the same tensors, and in some steps all wait for the first before they submit the rest.
 pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDeque<Move> {
+    if world.scenario.is_regular {
+        return regular(world);
+    }
     let (scenario, dice) = (&world.scenario, part_hash(step.0, b"script"));
     let kinds = [(DType::I64, Op::Sum), (DType::F32, Op::Mean), (DType::I64, Op::SampleMean), (DType::I64, Op::Max)];
     let (is_planned, shape) = (scenario.is_planned, if scenario.is_planned { PLANNED_SHAPE } else { [2, 3] });
@@ -109,6 +112,15 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
     }
     script.extend(last_look.into_iter().chain([Move::Finish]));
     script
+}
+
+/// A round of 256 KiB shortly before the end of the compute, which varies by 2%, and the last round of as much.
+fn regular(world: &mut World) -> VecDeque<Move> {
+    const BEFORE_END: Duration = Duration::from_millis(50);
+    let compute = world.scenario.compute.mul_f64(0.98 + 0.04 * world.rng.f64());
+    let submit = |name: &str| Move::Submit(signature(name.into(), DType::F32, Op::Mean, &[64 << 10]));
+    [Move::Compute(compute - BEFORE_END), submit("early"), Move::Compute(BEFORE_END), submit("last"), Move::Finish]
+        .into()
 }
 
 /// In every other step, most workers set a weight. It is drawn without the world's generator, so it moves no fault.
