@@ -36,5 +36,5 @@ pub fn framed(
     read: impl AsyncRead + Send + Unpin + 'static,
     write: impl AsyncWrite + Send + Unpin + 'static,
 ) -> (Reader, Writer) {
-    (Reader::new(read, ([0, 0, 0, 0], 0).into(), None, None, false), Writer::new(write, false, None))
+    (Reader::new(read, ([0, 0, 0, 0], 0).into(), None, None, false), Writer::new(write, false))
 }

@@ -1,15 +1,11 @@
 //! The sending half of a connection.
 
-use std::future::poll_fn;
 use std::io::{self, IoSlice};
 use std::iter::once;
-use std::pin::Pin;
-use std::task::Poll;
 use std::time::Duration;
 
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
-use crate::socket::Socket;
 use crate::{Error, Frame, Queue, counters};
 
 /// A frame is two slices, and Linux takes 1,024 in one write.
@@ -22,17 +18,11 @@ pub struct Writer {
     stream: Box<dyn AsyncWrite + Send + Unpin>,
     stall_limit: Option<Duration>,
     is_on_tcp: bool,
-    /// The socket beneath the stream, if that is TLS.
-    under_tls: Option<Socket>,
 }
 
 impl Writer {
-    pub(crate) fn new(
-        stream: impl AsyncWrite + Send + Unpin + 'static,
-        is_on_tcp: bool,
-        under_tls: Option<Socket>,
-    ) -> Self {
-        Self { stream: Box::new(stream), stall_limit: None, is_on_tcp, under_tls }
+    pub(crate) fn new(stream: impl AsyncWrite + Send + Unpin + 'static, is_on_tcp: bool) -> Self {
+        Self { stream: Box::new(stream), stall_limit: None, is_on_tcp }
     }
 
     /// From now on a send fails if the connection takes none of its bytes for this long.
@@ -74,24 +64,18 @@ impl Writer {
         for run in frames.split_inclusive(|frame| frame.is_intact.is_some()) {
             let is_intact = run.last().and_then(|frame| frame.is_intact.as_ref());
             let parts = run.iter().flat_map(|frame| [&frame.prefix[..], &frame.payload[..]]);
-            self.write_parts(once(verdict).chain(parts), is_intact.is_some()).await?;
+            self.write_parts(once(verdict).chain(parts)).await?;
             verdict = is_intact.map_or(&[], |is_intact| if is_intact() { &[1] } else { &[0] });
         }
-        self.write_parts(once(verdict), false).await?;
+        self.write_parts(once(verdict)).await?;
         Ok(within(self.stall_limit, self.stream.flush()).await?)
     }
 
-    /// If more `follows` at once, the records wait for that, which saves a system call and the receiver's wake-up.
-    async fn write_parts(&mut self, parts: impl Iterator<Item = &[u8]>, follows: bool) -> io::Result<()> {
+    async fn write_parts(&mut self, parts: impl Iterator<Item = &[u8]>) -> io::Result<()> {
         let mut slices = Vec::from_iter(parts.filter(|part| !part.is_empty()).map(IoSlice::new));
         let mut rest = slices.as_mut_slice();
-        let under_tls = self.under_tls.as_ref().filter(|_| follows);
         while !rest.is_empty() {
-            let write = poll_fn(|cx| {
-                let mut write = || Pin::new(&mut self.stream).poll_write_vectored(cx, rest);
-                under_tls.map(|socket| socket.corked(&mut write)).filter(Poll::is_ready).unwrap_or_else(write)
-            });
-            match within(self.stall_limit, write).await? {
+            match within(self.stall_limit, self.stream.write_vectored(rest)).await? {
                 0 => return Err(io::ErrorKind::WriteZero.into()),
                 written => IoSlice::advance_slices(&mut rest, written),
             }
