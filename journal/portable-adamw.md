@@ -15,9 +15,10 @@ python/instep/torch/_adamw/plain.py defines it. It uses only multiplication, add
 | x86 and a GPU make NaNs with different bits. | Every NaN that is stored becomes the same one. |
 | A program may flush subnormal numbers to zero. | That is switched off during the call, and the kernel's threads inherit it. |
 | A compiler contracts or approximates. | A test compiles the kernels for a GPU, which needs none, and allows only instructions that round to nearest and don't flush. |
+| Triton 3.2 and 3.5 compile `div_rn` and `sqrt_rn` to instructions that flush, and 3.6 and 3.9 don't. An independent review found that in their PTX. | Each process compares one run of the float32 kernels with the CPU's, and takes the plain operations if they differ. Inline PTX would keep the older ones quick, but neither the interpreter nor AMD's GPUs could run it. |
 | The state records where each tensor lies. | This optimizer's have their places by rule, and its count is always in host memory. |
 
-A joiner still runs a probe on its own device, so a machine that breaks a rule is refused before it replays.
+A joiner still runs a probe on its own device, so a machine that breaks a rule is refused before it replays. That alone was not enough: a job that began under an older Triton would have learnt only at its first move that it can't move.
 The old probe is not compared, even if the job has hooks or `on_apply`. It never covered what those do, and every trainer has one, so no trainer's job could have moved.
 
 The moments of a bfloat16 parameter stay in bfloat16, as in PyTorch. Float32 moments would train better, but PyTorch's `load_state_dict` casts them back, and they would double the optimizer's memory unasked.

@@ -132,6 +132,22 @@ def test_so_have_tritons_kernels_in_its_interpreter():
     in_a_new_process(run_in_tritons_interpreter, TRITON_INTERPRET="1")
 
 
+def load_a_triton_that_flushes():
+    import triton.language as tl
+
+    load = kernels._load_triton.__wrapped__
+    assert load(torch.device("cpu")) is not None
+    with (
+        mock.patch.object(tl, "sqrt_rn", lambda square: tl.sqrt(tl.where(square < 2.0**-126, 0.0, square))),
+        pytest.warns(UserWarning, match="round otherwise than the CPU's"),
+    ):
+        assert load(torch.device("cpu")) is None
+
+
+def test_kernels_that_flush_subnormal_numbers_as_an_older_tritons_do_are_not_used():
+    in_a_new_process(load_a_triton_that_flushes, TRITON_INTERPRET="1")
+
+
 @pytest.mark.parametrize("name", ["_step", "_scale", "_add_squares"])
 def test_the_code_for_a_gpu_has_only_exact_instructions_and_wide_loads(name, tmp_path, monkeypatch):
     monkeypatch.setenv("TRITON_CACHE_DIR", str(tmp_path))

@@ -111,16 +111,31 @@ def _kernels_for(device: torch.device, *types: torch.dtype) -> Any:
 
 @functools.cache
 def _load_triton(device: torch.device) -> Any:
-    """`None` if it can't build a kernel here, as without a C compiler."""
+    """`None` if it can't build the kernels here, as without a C compiler, or if they lack the CPU's bits."""
     try:
         from . import triton_kernels
 
-        one = torch.ones(1, dtype=torch.float32, device=device)
-        triton_kernels.scale(np.array([[1, one.data_ptr()]]), device, one.dtype, 1.0)
+        if _trial(triton_kernels, device) != _trial(native_kernels, torch.device("cpu")):
+            raise ArithmeticError("its kernels round otherwise than the CPU's")
     except Exception as error:
-        warnings.warn(f"instep.torch.AdamW has the same results without Triton, but is slow: {error!r}", stacklevel=1)
+        warnings.warn(
+            f"instep.torch.AdamW has the same results without Triton, but is slow: {error!r}\n"
+            "hint: it needs a C compiler, and Triton 3.6 or later, which comes with PyTorch 2.10",
+            stacklevel=1,
+        )
         return None
     return triton_kernels
+
+
+def _trial(kernels: Any, device: torch.device) -> tuple[bytes, float]:
+    """Runs each kernel on whole blocks and a part of one. Some numbers are subnormal, which older Tritons flush."""
+    with np.errstate(under="ignore"):
+        numbers = np.exp2(np.random.default_rng(0).uniform(-150, 0, (4, 8200))).astype(np.float32)
+    values = torch.tensor(numbers, device=device)
+    table, kind = _table_of([values.unbind()]), values.dtype
+    kernels.step(np.pad(table, [(0, 0), (0, 1)]), device, kind, kind, (0.9, 0.1, 0.99, 0.01, 1e-30, 0.999, 0.1, 3.0))
+    kernels.scale(table[:, :2], device, kind, 0.3)
+    return values.numpy(force=True).tobytes(), bins.norm_of(kernels.squares(table[:, :2], device, kind))
 
 
 def step(columns: Columns, constants: plain.Constants) -> None:
