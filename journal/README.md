@@ -137,6 +137,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The figures for goodput, and what stands in the way](runs/figures-goodput.md)
 - [The figures for PyTorch and the trainers](runs/figures-pytorch.md)
 - [The figures of wide fleets](runs/figures-width.md)
+- [The main job with the watch](runs/goodput-with-the-watch.md)
 - [Hostile input, fuzzing and the soak, up to 759261fb](runs/hardening.md)
 - [Long sweeps of the new design](runs/long-sweeps.md)
 - [Measurements up to 759261fb](runs/performance.md)
@@ -161,6 +162,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The last second readings](readings/final.md)
 - [Second readings](readings/first-round.md)
 - [Second readings: tests that failed now and then, and two smaller changes](readings/flakes.md)
+- [Second readings: groups, sharding, relays and last copies](readings/growth.md)
 - [Second reading: a notice during a takeover, and the end of a job in its store](readings/handover.md)
 - [Second readings: the hash after `apply`](readings/hashes.md)
 - [Second readings of the tests replaced with the fixes for last copies, the store and the closed state](readings/last-copies.md)
