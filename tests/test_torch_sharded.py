@@ -55,6 +55,34 @@ def test_every_step_is_right_on_an_accelerator(cluster, is_sharded):
     assert not [fault for event in cluster.events("counted") for fault in event.faults]
 
 
+def gather_ahead():
+    torch.distributed.init_process_group("gloo")
+    model, mesh = torch.nn.Linear(2, 2), torch.distributed.init_device_mesh("cpu", (2,))
+    average = torch.nn.Linear(2, 2).requires_grad_(False)
+    fully_shard(model, mesh=mesh), fully_shard(average, mesh=mesh)
+
+    @torch.no_grad()
+    def on_apply(update):
+        for each in model, average:
+            each.bias.fill_(update.step)
+
+    options = {"batch": 1, "extra_state": {"average": average}, "on_apply": on_apply}
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), **options) as job:
+        for step in job.steps(3):
+            # PyTorch advises this before loading a batch. A worker that then has no samples makes no pass.
+            model.unshard(async_op=True), average.unshard(async_op=True)
+            step.advance()
+            with torch.no_grad():
+                log("biases", step=step.number, values=[it(torch.zeros(2)).tolist() for it in (model, average)])
+
+
+def test_weights_that_were_gathered_ahead_do_not_outlive_their_step(cluster):
+    cluster.finish(cluster.host(gather_ahead, processes=2, patience=300))
+    assert len(cluster.events("biases")) == 6
+    for event in cluster.events("biases"):
+        assert event.values == [[event.step] * 2] * 2
+
+
 def count_bytes(is_sharded):
     import fake_accelerator
     import fake_collectives  # noqa: F401

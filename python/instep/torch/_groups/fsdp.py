@@ -38,6 +38,7 @@ class Sharding:
         """`model` is as the program has given it, since FSDP may have taken a wrapper for its module."""
         roots = [model, *(each for each in others if isinstance(each, torch.nn.Module))]
         self._modules: list[Any] = [each for root in roots for each in root.modules() if _is_sharded(each)]
+        self._all_units = _units_of(self._modules)
         self._outermost = list(_outermost(model))
         self._units = _units_of(each for each in model.modules() if _is_sharded(each))
         self._parameters = [parameter for unit in self._units for parameter in unit.fsdp_params]
@@ -87,7 +88,13 @@ class Sharding:
             )
 
     def reshard(self) -> None:
-        """A forward pass leaves the root gathered, and the next would then ignore any change to the shards."""
+        """A forward pass leaves the root gathered, and the next would then ignore any change to the shards.
+
+        So it would if an all-gather was begun ahead, and no pass has used it.
+        """
+        for unit in self._all_units:
+            if unit._all_gather_result is not None:
+                unit.wait_for_unshard()
         for module in self._modules:
             module.reshard()
 
