@@ -1,5 +1,6 @@
 """What a worker of several processes can't run rightly is refused, with the remedy."""
 
+import itertools
 import os
 
 import pytest
@@ -60,6 +61,9 @@ def make_mistake(mistake):
     process, model = int(os.environ["RANK"]), layers()
     if mistake == "other parameters":
         model.forward = lambda x: model[process](x)
+    if mistake == "other parameters in turns":
+        turns = itertools.count(process)
+        model.forward = lambda x: model[next(turns) % 2](x)
     model = sharded(model)
     average = [each.detach().clone() for each in model.parameters()]
 
@@ -90,7 +94,7 @@ def make_mistake(mistake):
             backward()
             if mistake == "late weight":
                 step.weight = 5
-            if mistake == "one more pass" and process:
+            if (mistake == "one more pass" and process) or mistake == "other parameters in turns":
                 backward()
             if mistake == "clips":
                 nn.utils.clip_grad_norm_(model.parameters(), 0.01)
@@ -112,6 +116,7 @@ BEFORE_A_STEP = {
     "late weight": "step.weight was changed after backward()",
     "one more pass": "every process must make the same forward and backward passes",
     "other parameters": "every process must use the same parameters",
+    "other parameters in turns": "every process must use the same parameters",
     "clips": "to clip the average, pass clip_grad_norm=",
     "own all-reduce": "which reaches no other worker",
     "writes to a shard": "1.bias was changed outside commit() or advance()",

@@ -99,6 +99,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Accelerate's `gather` gathers nothing](accelerates-gather.md)
 - [Some of Lightning's calls did not cover all workers](collectives-that-the-trainers-lack.md)
 - [Lightning's `reduce` and `broadcast` differed from DDP's](reduce-and-broadcast-differ-from-ddps.md)
+- [Processes that used sharded parameters in turns got each other's gradients](sharded-parameters-in-turns.md)
 
 ## Fixed
 - [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)
@@ -702,5 +703,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A validation inside an accumulation came a step late](validation-inside-an-accumulation.md)
 - [A paused host's verdict is lost with the ledger](verdict-is-lost-with-the-ledger.md)
 - [A wake-up was taken for bytes](wake-up-taken-for-bytes.md)
+- [Weights that FSDP had gathered ahead outlived their step](weights-gathered-ahead.md)
 - [A loop's change was taken for a drift, and undone in silence](whole-hash-taken-after-the-change.md)
 - [An optimizer from Accelerate skipped committed steps](wrapped-optimizer-skips-steps.md)

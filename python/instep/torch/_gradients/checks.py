@@ -88,9 +88,12 @@ class Gradients:
     def _add_hooks(self, index: int, parameter: Any) -> None:
         """A frozen parameter is thawed for this, since the loop may thaw it in the middle of any step."""
         was_thawed, parameter.requires_grad = parameter.requires_grad, True
-        self._handles.append(parameter.register_post_accumulate_grad_hook(partial(self._hooks.after_pass, index)))
+        self._handles.append(parameter.register_post_accumulate_grad_hook(self._after_pass(index)))
         self._handles.append(parameter.register_hook(partial(self._hooks.before_pass, index)))
         parameter.requires_grad = was_thawed
+
+    def _after_pass(self, index: int) -> Callable[[torch.Tensor], None]:
+        return partial(self._hooks.after_pass, index)
 
     def begin(self, step: Step, samples: int, *, may_send_early: bool) -> None:
         self._dropped.keep(of_any_size=True)

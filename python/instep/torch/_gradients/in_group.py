@@ -3,6 +3,7 @@
 FSDP has already reduced the gradient of a sharded parameter when its hook fires. `Reducer` reduces the others.
 """
 
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
@@ -18,9 +19,16 @@ from .._program.wire import GRADIENT, gradient_type
 from .._update.replica import Training
 from .sending import SentGradients
 
+_MIXED_UP = (
+    "so FSDP has mixed up their gradients\nhint: under FSDP every process must use the same parameters. Run an unused "
+    "one on no rows, or add its sum times zero to the loss"
+)
+
 
 class GroupGradients(SentGradients):
     def __init__(self, training: Training, wire_dtype: torch.dtype | None, **options: Any) -> None:
+        self._order: list[int] = []
+        """The sharded parameters, in the order in which FSDP has reduced their gradients in this attempt."""
         super().__init__(training, wire_dtype, **options)
         self._parts = {it: View.of(self._parameters[it], self._names[it]).elements for it in self._sharded}
         self._hooks.send_parts(
@@ -29,6 +37,15 @@ class GroupGradients(SentGradients):
         indices = {id(each): index for index, each in enumerate(self._parameters) if not is_distributed(each)}
         self._replicated = [indices[id(it)] for it in training.model.parameters() if id(it) in indices][::-1]
         self._reducer = Reducer(self._parameters, self._send_part) if self._replicated else None
+
+    def _after_pass(self, index: int) -> Callable[[torch.Tensor], None]:
+        hook = super()._after_pass(index)
+
+        def note_order(parameter: torch.Tensor) -> None:
+            self._order.append(index)
+            hook(parameter)
+
+        return note_order if is_distributed(self._parameters[index]) else hook
 
     def begin_attempt(self, step: Step) -> None:
         super().begin_attempt(step)
@@ -40,6 +57,7 @@ class GroupGradients(SentGradients):
 
     def discard(self) -> None:
         super().discard()
+        self._order.clear()
         if self._reducer is not None:
             self._reducer.discard()
 
@@ -61,23 +79,25 @@ class GroupGradients(SentGradients):
     def _send_the_rest(self, step: Step, is_due: list[bool]) -> None:
         if self._reducer is not None:
             self._reducer.start_planned()
+        own = is_due, self._hooks.firings(), hash(tuple(self._order))
         try:
-            rows = np.array(gather("the end of the step's passes", (is_due, self._hooks.firings())))
+            dues, firings, orders = zip(*gather("the end of the step's passes", own), strict=True)
         except Refused:
             # Another process has given the step up, as `advance` will say.
             return
-        self._check_same_passes(rows[:, 1].T.tolist())
-        is_due = rows[:, 0].max(axis=0).tolist()
+        self._check_same_passes(np.transpose(firings).tolist(), set(orders))
+        is_due = np.max(dues, axis=0).tolist()
         super()._send_the_rest(step, [is_its_due and index in self._parts for index, is_its_due in enumerate(is_due)])
         if self._reducer is not None:
             self._reducer.finish([index for index in self._replicated if is_due[index]])
 
-    def _check_same_passes(self, firings: list[list[int]]) -> None:
+    def _check_same_passes(self, firings: list[list[int]], orders: set[int]) -> None:
         """FSDP leaves out the parameters that have no gradient, so it may have added one's gradient to another's."""
         for index in self._sharded:
             if len(set(firings[index])) > 1:
                 raise wrong_program(
                     f"the processes have computed the gradient of {self._names[index]} {firings[index]} times in this "
-                    "step, so FSDP has mixed up their gradients\nhint: under FSDP every process must use the same "
-                    "parameters. Run an unused one on no rows, or add its sum times zero to the loss"
+                    f"step, {_MIXED_UP}"
                 )
+        if len(orders) > 1:
+            raise wrong_program(f"the processes have used different parameters in some pass of this step, {_MIXED_UP}")
