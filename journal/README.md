@@ -187,3 +187,4 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Second readings: a time that steers an optimizer](readings/times.md)
 - [Second readings: the trainers' contract](readings/trainers-contract.md)
 - [Second readings: a result that only one member has hashed](readings/unconfirmed.md)
+- [Second reading: the simulator's oracle and unlogged steps](readings/unlogged-steps.md)
