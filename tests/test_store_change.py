@@ -272,10 +272,10 @@ def count_to_five_and_spoil_the_slices_in_memory():
         for step in job.steps(until=5):
             step.submit("w", np.ones(1))
             step.advance()
-        # Slices are copied into the second third of the arena. crates/worker/src/shm.rs has its layout.
+        # Slices are copied to the arena after 64 GiB for tensors. crates/worker/src/shm.rs has its layout.
         arena = next(line for line in Path("/proc/self/maps").read_text().splitlines() if "instep-arena" in line)
-        start, end = (int(address, 16) for address in arena.split()[0].split("-"))
-        slices, size = start + (end - start) // 3, 1 << 20
+        start = int(arena.split("-")[0], 16)
+        slices, size = start + (64 << 30), 1 << 20
         assert state["w"].tobytes() in ctypes.string_at(slices, size), "the slices are elsewhere"
         ctypes.memset(slices, 0xFF, size)
         log("evaluating")
