@@ -134,3 +134,34 @@ def test_a_mistaken_program_is_refused(cluster, mistake):
     assert host.wait(200) != 0
     assert (BEFORE_A_STEP | LATER)[mistake] in host.output()
     assert mistake in LATER or not cluster.events("advanced")
+
+
+def drop_batch(by, sets_to_none, computes_another):
+    torch.distributed.init_process_group("gloo")
+    # The second process has no rows of the last layer.
+    model = sharded(nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)))
+    with instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.01), batch=1) as job:
+        for step in job.steps(4):
+            batch = torch.full((1, 4), step.samples[0] + 1.0)
+            model(batch).sum().backward()
+            if step.number == 3 and job.process in by:
+                model.zero_grad(sets_to_none)
+            if computes_another:
+                model(batch).sum().backward()
+            if step.advance():
+                log("advanced", step=step.number)
+
+
+@pytest.mark.parametrize(("by", "sets_to_none", "computes_another"), [([1], True, False), ([0], False, True)])
+def test_one_process_cannot_drop_a_batch_by_clearing_its_shards(cluster, by, sets_to_none, computes_another):
+    args = {"by": by, "sets_to_none": sets_to_none, "computes_another": computes_another}
+    host = cluster.host(drop_batch, args=args, processes=2, patience=300)
+    assert host.wait(200) != 0
+    assert "call zero_grad() in all processes or in none" in host.output()
+    assert not cluster.events("advanced", step=3)
+
+
+def test_all_processes_can_drop_a_batch(cluster):
+    args = {"by": [0, 1], "sets_to_none": False, "computes_another": False}
+    cluster.finish(cluster.host(drop_batch, args=args, processes=2, patience=300))
+    assert len(cluster.events("advanced", step=4)) == 2

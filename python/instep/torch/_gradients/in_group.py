@@ -3,7 +3,7 @@
 FSDP has already reduced the gradient of a sharded parameter when its hook fires. `Reducer` reduces the others.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
@@ -29,6 +29,8 @@ class GroupGradients(SentGradients):
     def __init__(self, training: Training, wire_dtype: torch.dtype | None, **options: Any) -> None:
         self._order: list[int] = []
         """The sharded parameters, in the order in which FSDP has reduced their gradients in this attempt."""
+        self._edits: dict[int, bool] = {}
+        """The passes after which the loop has edited a sharded gradient, and whether it has cleared one."""
         super().__init__(training, wire_dtype, **options)
         self._parts = {it: View.of(self._parameters[it], self._names[it]).elements for it in self._sharded}
         self._hooks.send_parts(
@@ -47,6 +49,17 @@ class GroupGradients(SentGradients):
 
         return note_order if is_distributed(self._parameters[index]) else hook
 
+    def _look_for_edits(self, indices: list[int]) -> Callable[[], set[int]]:
+        find = super()._look_for_edits(indices)
+        return lambda: self._note_edits(find())
+
+    def _note_edits(self, edited: set[int]) -> set[int]:
+        if shards := edited & self._parts.keys():
+            firings = self._hooks.firings()
+            for index in shards:
+                self._edits[firings[index]] = self._edits.get(firings[index]) or self._is_cleared(index)
+        return edited
+
     def begin_attempt(self, step: Step) -> None:
         super().begin_attempt(step)
         if self._reducer is not None:
@@ -58,6 +71,7 @@ class GroupGradients(SentGradients):
     def discard(self) -> None:
         super().discard()
         self._order.clear()
+        self._edits.clear()
         if self._reducer is not None:
             self._reducer.discard()
 
@@ -79,13 +93,14 @@ class GroupGradients(SentGradients):
     def _send_the_rest(self, step: Step, is_due: list[bool]) -> None:
         if self._reducer is not None:
             self._reducer.start_planned()
-        own = is_due, self._hooks.firings(), hash(tuple(self._order))
+        own = is_due, self._hooks.firings(), hash(tuple(self._order)), self._edits
         try:
-            dues, firings, orders = zip(*gather("the end of the step's passes", own), strict=True)
+            dues, firings, orders, edits = zip(*gather("the end of the step's passes", own), strict=True)
         except Refused:
             # Another process has given the step up, as `advance` will say.
             return
         self._check_same_passes(np.transpose(firings).tolist(), set(orders))
+        _check_all_have_cleared(edits)
         is_due = np.max(dues, axis=0).tolist()
         super()._send_the_rest(step, [is_its_due and index in self._parts for index, is_its_due in enumerate(is_due)])
         if self._reducer is not None:
@@ -101,3 +116,14 @@ class GroupGradients(SentGradients):
                 )
         if len(orders) > 1:
             raise wrong_program(f"the processes have used different parameters in some pass of this step, {_MIXED_UP}")
+
+
+def _check_all_have_cleared(edits: Sequence[dict[int, bool]]) -> None:
+    """A shard of zeros looks cleared after any edit, so it is enough that the other processes have made some edit."""
+    cleared = {number for own in edits for number, has_cleared in own.items() if has_cleared}
+    if any(cleared - own.keys() for own in edits):
+        raise wrong_program(
+            "only some processes have cleared their gradients. A shard's gradient is already the group's, so the "
+            "batch would still be trained in the others' rows\nhint: call zero_grad() in all processes or in none. To "
+            "leave one process's batch out, set step.weight = 0 before backward()"
+        )
