@@ -5,7 +5,8 @@ import time
 from multiprocessing.connection import Client, Connection, Listener
 from typing import Any
 
-COUNT = int(os.environ["WORLD_SIZE"])
+# The first release sets no such variable.
+COUNT = int(os.environ.get("WORLD_SIZE", 1))
 PROCESS = int(os.environ["RANK"]) if COUNT > 1 else 0
 
 
