@@ -47,6 +47,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [New checks refused programs that ran rightly on 0.2.0](sound-programs-refused-by-new-checks.md)
 - [On starved machines, a wide fleet sometimes removes a healthy host](starved-host-removed-from-a-wide-fleet.md)
 - [A tensor's storage that moves between two steps](storage-that-moves-between-steps.md)
+- [A tensor as the rate, a checkpoint and new settings](tensor-rate-after-a-checkpoint.md)
 - [A time that an optimizer first stores after step 1](time-stored-after-the-first-step.md)
 
 ## What is left is a limit of the promises

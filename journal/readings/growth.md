@@ -12,3 +12,4 @@ A review that wrote none of these changes judged them by reading, under the rule
 | `f45c9208` | FSDP2 is no longer refused | Accepted. The first FSDP's refusal is demanded in its place. It also changes that promise's row in a list, which belonged in another commit. |
 | `b40a4088` | The page on groups has samples | Accepted. Another test runs them. |
 | `6eea3158` | A group's timeout is 10 s in place of 3 | Accepted. Each stretch of work still outlasts the timeout by a second, which is what the test is about. |
+| `c41e001e` | The expected crash of a moved tensor is made certain | Accepted. Only SIGSEGV now counts as the expected failure. |

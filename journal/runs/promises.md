@@ -215,3 +215,16 @@ The hosts that those kills restart now have `--mended 0`. Both then held, with 1
 In the failed runs, status spoke of "step 1", although the jobs began with step 1,235.
 
 The self-test passed its 71 lines before and after the change to `begins_at_a_checkpoint`. The judge is unchanged. No worker that had drifted got `True` from a `flush`, but the check hardly tries that, so D202 rests on its own tests.
+
+## The run on 1e78acee
+It is the first with groups, `--save-every`, rounded partial sums and the watch. The seed 20270210 ran once, in two calls side by side, at a load of up to 113 on 32 cores.
+The first call had the first eleven campaigns at their full length. It was ended after them, so it printed only a verdict for each job. The second had the other jobs, with `--minutes 4`.
+
+| call | jobs | receipts | faults | result |
+| --- | --- | --- | --- | --- |
+| campaigns | 11 | 437,340 | 1,055 | None broke a promise. |
+| the others | 137 | 198,496 | 629 | 96 promises held, four were not exercised, and **B8 was broken** |
+
+B8 was broken by the check's own worker, in the three jobs that begin under 759261fb. It had begun to read `WORLD_SIZE`, which that release doesn't set, and so never joined. With that mended, the three held, with 4,781 receipts and 17 faults.
+
+The differential test ran beside it with the seed 270110, and 332 of its 333 cases matched. The other was [a sound resume that is refused](../bugs/tensor-rate-after-a-checkpoint.md).
