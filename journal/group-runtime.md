@@ -58,7 +58,18 @@ The kernel keeps the page tables of every address that was used, so a state goes
 - Four mistakes were planted, and each failed its test: a worker that is awake if any process is, no comparison of the processes' hashes, no check that parts cover a tensor, and no padding.
 
 ## Goodput
-The main job's goodput with groups of four should be within 0.02 of that without. **That has not been shown.** These are single runs of `lumenfold.toml`, cut down to eight shared cores of a machine whose load was 65 to 77. Two stray processes were spinning on those cores. All passed the checker.
+The main job's goodput with groups of four should be within 0.02 of that without. **It is 0.16 lower.** 169f3958 ran `lumenfold-s3.toml` for 62 s on a quiet AMD EPYC with 32 cores, with 512 processes and the same samples either way.
+The groups had `--set fleet.workers_per_host=4 --set fleet.processes_per_worker=4 --set step.samples_per_worker=32`. [The record](runs/goodput-with-the-watch.md#with-the-later-changes) has the other figures of these runs.
+
+| seeds 8101 to 8103 | goodput | a mean step's delivery, ms | its wait for stragglers, ms |
+| --- | --- | --- | --- |
+| 16 plain workers a host, with the watch | 0.928, 0.933, 0.923 | 1, 1, 2 | 10, 10, 10 |
+| the same under 594fb2cb, which has no watch | 0.899, 0.889, 0.894 | 50, 53, 53 | 12, 12, 12 |
+| 4 groups of 4 a host, which are not watched | 0.768, 0.768, 0.764 | 94, 100, 94 | 42, 42, 43 |
+
+So the lack of the watch seems to explain only 0.03 to 0.05. The rest was not traced. With 16 processes to a core, each round trip of a meeting may wait for one, which a host with a core for each process would not. That was not measured.
+
+Before that came these single runs of `lumenfold.toml`, cut down to eight shared cores of a machine whose load was 65 to 77. Two stray processes were spinning on those cores. All passed the checker.
 
 | hosts, seconds | 4 plain workers a host | 1 group of 4 | 1 plain worker |
 | --- | --- | --- | --- |
@@ -66,7 +77,7 @@ The main job's goodput with groups of four should be within 0.02 of that without
 | 4, 20 | 0.915 | 0.886 | 0.932 |
 
 In the second row, the time from the verdict to the next step was 34 ms with groups and 13 ms without, of which the stand-in's clock gave 10 ms back. That stretch has about ten round trips, and each waits for the slowest of four processes to get a core.
-If a quiet machine shows a gap too, the next thing to try is one order for `apply`, the reading of the state and all of its hashes.
+The next thing to try is one order for `apply`, the reading of the state and all of its hashes.
 
 ## Limits
 - A mean over processes is rounded before the mean over workers, also one of integers. `mean` counts a group as one worker.

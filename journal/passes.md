@@ -20,6 +20,27 @@ These are milliseconds in three turns on eight cores of a quiet machine, over lo
 **Hosts of one worker gained 13 to 18%. Hosts of two gained nothing, and two of their three runs were slower.** The machine's own host was busy during the new build's first and third turns: its cores waited 2.5, 0.3 and 14 s, against under 0.1 for the old.
 Two hosts of one took 186, 172 and 180 ms for 256 MiB on eight cores, and 95, 95 and 99 on 32. That is 1.5 and 2.8 GB/s, for aims of 3.5 and 8.
 
+## A second comparison, and steps without the log
+Had hosts of two become slower? 993e3f0c and 169f3958 ran `benchmarks/large_steps/bandwidth.py` in four turns, on eight cores of an AMD EPYC without AVX-512, in a virtual machine that ran nothing else.
+A run timed 16 steps, or 60 of 16 MiB. "No log" is 169f3958 with `--save-every 60`, which is longer than a run, so it leaves out the periodic snapshots too. The ratios are of medians.
+
+| a step; hosts of workers | 993e3f0c | 169f3958 | no log | Gloo | over Gloo | no log, over Gloo | its aim |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 256 MiB; 2 of 2 | 319, 242, 331, 220 | 272, 261, 232, 216 | 197, 205, 189, 126 | 328, 374, 327, 256 | 0.75 | 0.59 | 0.5, **missed** |
+| 256 MiB; 4 of 1 | 528, 576, 603, 410 | 423, 623, 564, 360 | 428, 441, 373, 287 | 291, 287, 309, 256 | 1.71 | 1.39 | 0.9, **missed** |
+| 128 MiB and a state; 2 of 2 | 219, 151, 206, 161 | 150, 191, 144, 108 | 133, 166, 103, 91 | 149, 194, 166, 140 | 0.93 | 0.75 | 0.8, met |
+| 16 MiB; 4 of 1 | 49, 45, 44, 35 | 34, 43, 38, 27 | 24, 38, 30, 24 | 25, 40, 29, 25 | 1.35 | 1.01 | |
+
+| an agent's core-seconds for a GB | 993e3f0c | 169f3958 | no log |
+| --- | --- | --- | --- |
+| 256 MiB; 2 of 2 | 4.3, 3.0, 4.0, 2.8 | 3.4, 3.2, 2.8, 2.7 | 2.3, 2.4, 2.3, 1.6 |
+| 256 MiB; 4 of 1 | 3.6, 3.9, 4.0, 2.8 | 2.8, 4.1, 3.7, 2.4 | 2.8, 2.9, 2.5, 1.9 |
+| 128 MiB and a state; 2 of 2 | 4.1, 2.9, 3.9, 3.3 | 3.0, 3.8, 2.9, 2.2 | 2.3, 2.8, 1.9, 1.6 |
+| 16 MiB; 4 of 1 | 4.8, 4.4, 4.2, 3.5 | 3.3, 4.2, 3.7, 2.6 | 2.1, 3.4, 2.7, 2.2 |
+
+**No regression shows.** The new build was quicker in 13 of 16 pairs, and its medians are 11 to 20% lower. But one build's runs differ by up to 1.8 times, which is more than that gain, and more than the loss in the first comparison.
+The cores waited at most 1.4 s for their host in a turn, so that is not the cause. We suppose that other tenants shared the memory's bandwidth. Four hosts were much slower than in the first comparison under both builds, while Gloo was not.
+
 ## A lone member's tensors
 An owner made a wide copy of each narrow partial, and then summed the copies. Now one loop takes tensors, partials and lone members' tensors in any mixture. A lone member's term is multiplied twice, as it was in two passes, so no bit changes.
 So a lone member's f32 needs no sum on its own host either, and is sent from its arena. That alone took four hosts of one from 382, 412 and 396 ms to 361, 360 and 363.

@@ -62,6 +62,7 @@ Two groups of four were timed against PyTorch's hybrid sharding on Gloo, on ten 
 | `wide`, sharded | 797, 835 | 815, 781 | 1.02, 0.94 |
 
 A third turn of it, and all three of `llama`, ran out of the 130 s that they were given. One turn of `llama` on a machine with two runnable threads for each core gave 1.21.
+Later, 169f3958 ran `llama` with `--steps 20`, alone on all 32 cores of such a machine. In three runs, each with PyTorch first, PyTorch took 864, 875 and 862 ms, and instep 798, 856 and 837. The ratios are 0.92, 0.98 and 0.97.
 On the simulated device, each process of two moves at most 0.55 of a 64 MiB gradient each way, sharded or replicated, and no use of memory races between streams.
 
 A profile of 400 sharded parameters under AdamW showed the description of the `DTensor`s as the largest cost, at 2,520 calls of Python in a step. The native walk now keeps each for as long as the tensor has the same `_spec`. `detach` and `empty_like` took 57 µs each on a `DTensor`, and `from_local` 112 µs, so the step calls none of them. These figures are from a busy machine.

@@ -3,7 +3,7 @@
 Status: current.
 
 ## The problem
-A leader's death left 1.3 s between two steps of the main job, and the aim was 0.8 s, without deposing a healthy leader more often. **That aim is not shown to be met.** By the code, the gap has these parts:
+A leader's death left 1.3 s between two steps of the main job, and the aim was 0.8 s, without deposing a healthy leader more often. **It is met in the median when the leader is killed, and missed when its machine vanishes.** By the code, the gap has these parts:
 
 | part | ms |
 | --- | --- |
@@ -30,7 +30,17 @@ A drill had 6 hosts of 2 workers with the main job's model, pace and store, and 
 | the leader is killed | 1,038; 1,767; 5,629 | 639; 1,272; 2,190 |
 | it vanishes | 608; 1,453; 5,191 | 1,077; 1,407; 5,221 |
 
-In one of those runs, the term began 310 to 770 ms after the claim. The early scan's gain is within this noise. Only a script shows that it happens. Nothing was measured on a quiet machine, or with 100 kept steps, on which no takeover [waits any more](long-listings.md).
+In one of those runs, the term began 310 to 770 ms after the claim. The early scan's gain is within this noise.
+
+Later, 594fb2cb and 169f3958 ran the whole `lumenfold-s3.toml` in turns on a quiet AMD EPYC with 32 cores, for 33 s with the seeds 8101 to 8103. The only faults were the leader's: it vanished at 4 and 20 s, was killed at 12 and 28 s, and came back after 2 s.
+A gap is the report's stall plus the median step, which was 346 to 356 ms before and 320 after. All runs passed, with four changes of leader, and none removed a worker.
+
+| seconds between steps | 594fb2cb | median | 169f3958 | median |
+| --- | --- | --- | --- | --- |
+| the leader is killed | 1.23, 1.30; 1.19, 3.11; 1.61, 1.36 | 1.33 | 0.58, 0.76; 0.79, 0.90; 0.55, 0.70 | **0.73** |
+| it vanishes | 1.39, 1.37; 1.04, 1.35; 3.24, 1.39 | 1.38 | 1.20, 3.02; 1.01, 1.40; 1.17, 1.12 | **1.19** |
+
+The three gaps of 3 s were not traced. One of the release's came at its run's first takeover, so the margin below can't explain them all. Nothing was measured with 100 kept steps, on which no takeover [waits any more](long-listings.md).
 
 What is left:
 - The gaps of 3 to 5 s are probably the standby's margin, which counts the last takeover as a late pulse, four times over. That protects a successor that is slow to begin, and it matters only if leaders are lost within seconds of each other.

@@ -23,6 +23,22 @@ and other work of the same day, but not the later changes to the passes over a s
 **Every aim is missed.** With neither change, as a worker without the right to the watch nearly has it, one run of 26 s got 0.877 with 6.0 cores.
 With 24 PyTorch workers, which are not watched, one run of 40 s got 0.785 with 2.3 cores. It lost 1.6% of its time to other tenants.
 
+## With the later changes
+169f3958 has those changes too. It ran in turns with the release 594fb2cb, as root on the same kind of machine, with the fresh seeds 8101 to 8103. Every drill passed the checker, and none removed or reloaded a healthy worker.
+Other tenants took 0.7, 0.1 and 1.3% of the release's runs, and 1.1, 0.1 and 0.1% of the others. The last column is [with groups of four](../group-runtime.md#goodput).
+
+| lumenfold-s3.toml, 62 s | 594fb2cb | 169f3958 | aim | 169f3958, in groups |
+| --- | --- | --- | --- | --- |
+| goodput | 0.899, 0.889, 0.894 | **0.928, 0.933, 0.923** | 0.94 | 0.768, 0.768, 0.764 |
+| the runtime's cores | 6.1, 6.3, 6.0 | 5.7, 5.8, 6.7 | | 4.1, 4.1, 4.1 |
+| median step, ms | 327, 331, 327 | 320, 320, 321 | | 384, 385, 383 |
+| 99th percentile of a step, ms | 614, 608, 552 | 471, 422, 433 | 400 | 577, 574, 584 |
+| worst step, ms | 662, 621, 574 | 639, 613, 495 | 500 | 609, 617, 657 |
+| worst stall for a lost host, ms | 335, 290, 247 | 319, 294, 174 | | 224, 232, 274 |
+| commit lag: median; 99th percentile, ms | 643, 651, 644; 980, 1,073, 1,284 | 632, 632, 638; 954, 1,119, 1,013 | | 696, 700, 699; 1,091, 1,121, 786 |
+
+The aims are still missed, except for one run's worst step. In the other two runs the worst step was at the job's first loss, which [waits longer](../takeover-time.md#a-jobs-first-loss).
+
 ## Where the rest goes
 These are the means of a calm step of the main job, from time marks in one run of 12 s.
 
