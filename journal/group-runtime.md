@@ -58,7 +58,7 @@ The kernel keeps the page tables of every address that was used, so a state goes
 - Four mistakes were planted, and each failed its test: a worker that is awake if any process is, no comparison of the processes' hashes, no check that parts cover a tensor, and no padding.
 
 ## Goodput
-The main job's goodput with groups of four should be within 0.02 of that without. **It is 0.16 lower.** 169f3958 ran `lumenfold-s3.toml` for 62 s on a quiet AMD EPYC with 32 cores, with 512 processes and the same samples either way.
+The main job's goodput with groups of four should be within 0.02 of that without. **It is 0.16 lower, and 0.02 to 0.03 lower with a core for each process.** 169f3958 ran `lumenfold-s3.toml` for 62 s on a quiet AMD EPYC with 32 cores, with 512 processes and the same samples either way.
 The groups had `--set fleet.workers_per_host=4 --set fleet.processes_per_worker=4 --set step.samples_per_worker=32`. [The record](runs/goodput-with-the-watch.md#with-the-later-changes) has the other figures of these runs.
 
 | seeds 8101 to 8103 | goodput | a mean step's delivery, ms | its wait for stragglers, ms |
@@ -67,7 +67,13 @@ The groups had `--set fleet.workers_per_host=4 --set fleet.processes_per_worker=
 | the same under 594fb2cb, which has no watch | 0.899, 0.889, 0.894 | 50, 53, 53 | 12, 12, 12 |
 | 4 groups of 4 a host, which are not watched | 0.768, 0.768, 0.764 | 94, 100, 94 | 42, 42, 43 |
 
-So the lack of the watch seems to explain only 0.03 to 0.05. The rest was not traced. With 16 processes to a core, each round trip of a meeting may wait for one, which a host with a core for each process would not. That was not measured.
+So the lack of the watch seems to explain only 0.03 to 0.05. The rest was not traced. With 16 processes to a core, each round trip of a meeting may wait for one.
+So the same build also ran 8 hosts of four processes, a core for each, for 17 s with one loss. All passed the checker. Groups add 7 ms to the median step there, against 64 in the whole job. The length of the one stall is much of the difference between runs.
+
+| seeds 8201 to 8203 | goodput | median step, ms | the loss's stall, ms |
+| --- | --- | --- | --- |
+| 4 plain workers a host, with the watch | 0.971, 0.953, 0.953 | 312, 312, 312 | 45, 156, 140 |
+| 1 group of 4 | 0.937, 0.935, 0.919 | 319, 319, 320 | 157, 105, 227 |
 
 Before that came these single runs of `lumenfold.toml`, cut down to eight shared cores of a machine whose load was 65 to 77. Two stray processes were spinning on those cores. All passed the checker.
 
