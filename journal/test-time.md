@@ -148,3 +148,10 @@ In the second, everything else was built after 3 min 19 s, and the pool then wai
 - uv was expected to choose what pip chooses. It left out rich, which changes how Lightning draws its progress, so the group now names it.
 - Cargo was expected to put a hash in the name of each crate's files. Those of a `cdylib` have none, and without them crc-fast and all that depends on it compiled again.
 - The first meter counted a worker twice if its host ended within the same sample. It showed 20 cores for one short test.
+
+### The simulator's programs side by side
+The model checker's four programs kept six cores busy for 133 s, one after another, and now run beside the simulator's. With about 300 more tests and scripts, two whole runs took 23 min 39 s and about 23 minutes. Other work shared the machine with both.
+The simulator still ended after six and a half minutes, three after the other builds, so the aim of 20 minutes is not met.
+
+The first run failed three of 3,785: a golden file was stale, a test knew the arena's old layout, and one covered the tmpfs that held the checkout. The second found [a small disk that filled](bugs/least-disk-holds-two-old-snapshots.md).
+Two of etcd's tests also missed their deadline of 300 ms in it, while eight jobs that write to the same disk ran beside them.
