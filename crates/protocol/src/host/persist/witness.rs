@@ -148,8 +148,8 @@ impl Witness {
         let Some((old, new)) = old.zip(commit.snapshot.as_ref()).filter(|(old, new)| old.id != new.id) else { return };
         let copies_before = old.replicas.iter().map(|hosts| hosts.len()).min().unwrap_or(0);
         let is_less_safe = |hosts: &Replicas| hosts.len() < copies_before && !is_on_disk(hosts, disk);
-        // The new snapshot and the next come first, since commits stop without those.
-        let has_room = cx.disk.room.is_none_or(|room| room >= new.bytes.saturating_mul(2));
+        // The new snapshot, the next and some log come first, since commits stop without those.
+        let has_room = cx.disk.room.is_none_or(|room| room >= (new.bytes / 4).saturating_mul(9));
         if commit.store.is_none() && has_room && new.replicas.iter().any(is_less_safe) {
             self.keep_older_state(cx);
         }
