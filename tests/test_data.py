@@ -123,6 +123,31 @@ def test_parquet_files_and_data_sets_with_a_length(tmp_path):
         assert sorted(row["n"] for row in make(source, global_batch=6, window=8)) == list(range(200))
 
 
+@pytest.mark.parametrize(
+    ("shard", "stray"), [("0.bin", "README.md"), ("0.bin", "0.idx"), ("0.ds", "0.ds.index"), ("part.0", "LICENSE")]
+)
+def test_a_stray_file_is_not_read_as_tokens(tmp_path, shard, stray):
+    for name in shard, shard.replace("0", "1"), stray:
+        (tmp_path / name).write_bytes(bytes(8))
+    for files in tmp_path / "*", tmp_path / "**", list(tmp_path.iterdir()):
+        with pytest.raises(instep.UsageError, match="may be no file of tokens"):
+            from_tokens(files, 4, dtype="uint16")
+        assert len(from_tokens(files, 4, dtype="uint16", as_is=True)) == 3
+    assert len(from_tokens(tmp_path / shard.replace("0", "[0-9]"), 4, dtype="uint16")) == 2
+
+
+def test_a_pattern_for_any_ending_takes_only_files_that_say_what_they_are(tmp_path):
+    np.save(tmp_path / "a.npy", np.arange(4))
+    (tmp_path / "b.bin").write_bytes(bytes(8))
+    (tmp_path / "_SUCCESS").touch()
+    assert len(from_tokens(tmp_path / "*", 4, dtype="uint16")) == 2
+    (tmp_path / "bare").mkdir()
+    for name in "README", "shard-0":
+        (tmp_path / "bare" / name).write_bytes(bytes(8))
+    with pytest.raises(instep.UsageError, match="README may be no file of tokens"):
+        from_tokens(tmp_path / "bare/*", 4, dtype="uint16")
+
+
 def test_files_are_read_as_what_they_are_or_refused_by_name(tmp_path):
     from pyarrow import parquet, table
 

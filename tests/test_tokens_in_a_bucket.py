@@ -57,6 +57,12 @@ def test_a_file_that_a_pattern_matches_in_several_ways_counts_once(folder):
     assert len(from_tokens(f"{folder}/**/**/*.npy", LENGTH)) == len(from_tokens("s3://bucket/**/*.npy", LENGTH))
 
 
+def test_a_pattern_that_finds_a_readme_is_refused(folder):
+    (folder / "a/README").write_text("Some tokens.")
+    with pytest.raises(instep.UsageError, match="s3://bucket/a/README may be no file of tokens"):
+        from_tokens("s3://bucket/a/*", LENGTH, dtype="uint16")
+
+
 def test_a_pattern_leaves_out_no_link_whose_file_is_missing(tmp_path):
     np.save(tmp_path / "0.npy", np.arange(LENGTH))
     (tmp_path / "1.npy").symlink_to(tmp_path / "missing")

@@ -102,6 +102,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Lightning's `reduce` and `broadcast` differed from DDP's](reduce-and-broadcast-differ-from-ddps.md)
 - [Processes that used sharded parameters in turns got each other's gradients](sharded-parameters-in-turns.md)
 - [One process's `zero_grad` dropped some rows of a sharded gradient](shards-cleared-by-one-process.md)
+- [A README or an index is read as tokens](stray-files-as-tokens.md)
 
 ## Fixed
 - [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)

@@ -27,6 +27,8 @@ class Found(NamedTuple):
     bucket: str
     """Its URL, with any options. It is empty for a file on a disk."""
     size: int
+    has_any_ending: bool = False
+    """Whether a pattern found it that ends in a wildcard, and so takes any kind of file."""
 
     def __str__(self) -> str:
         """Without the options, which may have keys."""
@@ -55,7 +57,11 @@ def find(files: File | Iterable[File]) -> list[Found]:
 def _on_disk(file: str) -> list[Found]:
     """`glob` names a file twice if a pattern has two `**`. A link that leads nowhere is an error."""
     paths = {file} if os.path.exists(file) else {it for it in glob.glob(file, recursive=True) if not os.path.isdir(it)}
-    return [Found(PurePosixPath(path), "", os.path.getsize(path)) for path in paths or [file]]
+    return [_found(path, "", os.path.getsize(path), file) for path in paths or [file]]
+
+
+def _found(path: str, bucket: str, size: int, pattern: str) -> Found:
+    return Found(PurePosixPath(path), bucket, size, has_any_ending=path != pattern and pattern.endswith(("*", "?")))
 
 
 def _in_bucket(bucket: str, patterns: list[str]) -> Iterable[Found]:
@@ -69,7 +75,7 @@ def _in_bucket(bucket: str, patterns: list[str]) -> Iterable[Found]:
                 f"no file matches {Found(PurePosixPath(pattern), bucket, 0)}\n"
                 "hint: name the files, or give a pattern such as s3://bucket/folder/*.npy"
             )
-        yield from (Found(PurePosixPath(key), bucket, sizes[key]) for key in keys)
+        yield from (_found(key, bucket, sizes[key], pattern) for key in keys)
 
 
 def _literal_start(pattern: str) -> str:

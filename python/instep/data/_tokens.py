@@ -3,6 +3,7 @@
 import functools
 import io
 import math
+import string
 import zlib
 from collections.abc import Iterable, Iterator
 from typing import Any, NamedTuple
@@ -43,11 +44,14 @@ def from_tokens(
     Args:
         files: Paths, or URLs in a bucket. Each may be a pattern, such as `s3://bucket/folder/*.npy`.
         dtype: The tokens' type in a raw file. An `.npy` file has its own.
-        as_is: Reads a header of llm.c as tokens, and leaves out what follows the first array of an `.npy` file.
+        as_is: Reads a header of llm.c, and a raw file with any ending, as tokens. It leaves out what follows the first
+            array of an `.npy` file.
     """
     found, length = find(files), whole_number("length", length, 1)
-    opened, first_rows = [], []
+    opened, first_rows, has_one_ending = [], [], len(set(map(_ending_of, found))) == 1
     for file, beginning in _beginnings(found, _LONGEST_HEADER + length * np.dtype(np.int64).itemsize):
+        if not as_is and file.size and not beginning.startswith(np.lib.format.MAGIC_PREFIX):
+            _check_is_chosen(file, has_one_ending)
         opened.append(tokens := _open(file, beginning, dtype))
         if not as_is and (flaw := _flaw_of(tokens, beginning)):
             note_wrong_arguments()
@@ -63,6 +67,23 @@ def _beginnings(files: list[Found], size: int) -> Iterator[tuple[Found, bytes]]:
     for first in range(0, len(files), _FILES_AT_ONCE):
         some = files[first : first + _FILES_AT_ONCE]
         yield from zip(some, read([(file, 0, size) for file in some]), strict=True)
+
+
+def _ending_of(file: Found) -> str:
+    """A shard's number is no part of it."""
+    return file.path.suffix.lower().rstrip(string.digits)
+
+
+def _check_is_chosen(raw: Found, has_one_ending: bool) -> None:
+    """Any bytes pass for raw tokens, so the name must end in .bin, or the program must have chosen one ending."""
+    if _ending_of(raw) != ".bin" and (raw.has_any_ending or not has_one_ending):
+        note_wrong_arguments()
+        why = "a pattern that takes any ending has found it" if raw.has_any_ending else "other files end otherwise"
+        raise UsageError(
+            f"{raw} may be no file of tokens, since its name doesn't end in .bin and {why}\n"
+            'hint: choose the files of tokens by their ending, as "*.bin" or "shard-*[0-9]" does. If this one has '
+            "tokens, or a job has trained on it already, pass as_is=True"
+        )
 
 
 def _open(file: Found, beginning: bytes, dtype: Any) -> _Tokens:
