@@ -217,6 +217,23 @@ def test_an_error_for_skipped_steps_outlives_every_process(cluster, program, fau
     assert len(cluster.events("ended", outcome="finished")) == 2
 
 
+def flush_shortly_before_the_error():
+    """The next segment of the log then begins only when the workers have ended."""
+    with instep.join({}, lambda update: None, batch=1) as job:
+        for step in job.steps(until=150):
+            step.submit("w", np.full(3, np.nan))
+            step.advance()
+            if step.number == 126:
+                job.flush()
+
+
+def test_the_step_that_the_error_names_is_committed_although_no_worker_is_left(cluster):
+    for _ in range(2):
+        host = cluster.host(flush_shortly_before_the_error, dir=cluster.dir / "job", patience=600)
+        assert host.wait() == 3 and "--mended 128" in host.output()
+    assert "going on after step 128" in host.output()
+
+
 def test_a_job_whose_last_sums_overflowed_does_not_finish_when_it_is_run_again(cluster):
     for _ in range(2):
         host = cluster.host(overflow, 2, dir=cluster.dir / "job", min_workers=2, patience=600)

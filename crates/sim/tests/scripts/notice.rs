@@ -573,3 +573,25 @@ fn a_host_does_not_wait_to_hand_over_to_its_own_dead_predecessor() {
         job.expect_within(secs(21), "the host has left", |job| !job.is_running(0));
     });
 }
+
+#[test]
+fn the_last_hosts_commit_the_agreed_steps_after_their_workers_have_died() {
+    for (hosts, embedded) in [(1, true), (1, false), (3, false)] {
+        Setup { hosts, embedded, finish: Finish::Advance, ..Setup::default() }.play(|job| {
+            job.run_steps(3);
+            let writes = job.hold(|request| matches!(request, Request::WritePieces { is_log: true, .. }));
+            job.run_until("a step waits for its log", |job| job.ledger().pending.len() > 1 && job.is_holding(writes));
+            for host in 0..hosts {
+                job.give_notice(host);
+                job.kill_worker(host, 0);
+            }
+            job.run_until("no member is left", |job| job.ledger().membership.is_empty());
+            // Every host has said goodbye by then.
+            job.run_for(ms(300));
+            job.release(writes);
+            let agreed = job.ledger().agreed;
+            job.expect_within(secs(2), "every step is committed", |job| job.ledger().commit.step == agreed);
+            job.settle();
+        });
+    }
+}

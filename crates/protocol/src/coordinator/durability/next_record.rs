@@ -83,7 +83,7 @@ impl Durability {
             let is_checked = is_checked && !(store::restoring::is_awaited(cx) && self.can_restore());
             // A snapshot that took long is older than part of the committed log, and that part may be what is lost.
             let replaces_log = update.snapshot.as_ref().is_some_and(|new| new.manifest.step >= cx.job.commit.step);
-            let is_safe = || replaces_log || is_checked || Protection::of(cx).allows_commit(cx);
+            let is_safe = || replaces_log || is_checked || Protection::for_agreed_steps(cx).allows_commit(cx);
             self.is_held_back = !update.segments.is_empty() && !is_safe();
             if self.is_held_back {
                 update.segments.clear();

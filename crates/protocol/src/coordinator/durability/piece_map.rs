@@ -16,6 +16,7 @@
 //! | `WorkingAndStaying` | is heard | counts | doesn't | not after its goodbye |
 //! | `Writers` | is heard | doesn't | doesn't | counts |
 //! | `Protecting` | is heard, or is a member | once it has found its copies | doesn't | not after its goodbye |
+//! | `LeftBehind` | is heard, or is a member | once it has found its copies | doesn't | counts |
 //! | `Lasting` | is heard | once it has found its copies | doesn't | not after its notice or goodbye |
 //!
 //! A copy that the record [marks as lost](crate::lost_copy) counts only in the first six rows, since some of its pieces may be left.
@@ -62,6 +63,8 @@ pub enum Counting {
     Writers,
     /// Those on top of which a step may be committed.
     Protecting,
+    /// Those on top of which the last steps may be committed, once no member is left.
+    LeftBehind,
     /// Those for whose sake a departing host is not needed.
     Lasting,
 }
@@ -111,6 +114,7 @@ impl Counting {
             Self::Working | Self::Writers => is_heard && works(),
             Self::WorkingAndStaying => is_heard && stays && works(),
             Self::Protecting => (is_heard || is_member()) && stays && works(),
+            Self::LeftBehind => (is_heard || is_member()) && works(),
             Self::Lasting => is_heard && !peer.is_departing() && works(),
         }
     }
@@ -120,7 +124,9 @@ impl Counting {
             Self::Connected | Self::Departing | Self::Recent | Self::Heard | Self::HeardAndStaying => true,
             Self::Sources | Self::Working | Self::WorkingAndStaying => true,
             Self::Members | Self::Writers => false,
-            Self::Protecting | Self::Lasting => peer.beat.has_earlier_copies == Some(cx.job.commit.owner()),
+            Self::Protecting | Self::LeftBehind | Self::Lasting => {
+                peer.beat.has_earlier_copies == Some(cx.job.commit.owner())
+            }
         }
     }
 }
@@ -263,6 +269,7 @@ mod tests {
             (Counting::WorkingAndStaying, &[Silent, SilentMember, Failing, SaidGoodbye]),
             (Counting::Writers, &[Silent, SilentMember, Restarted, RestartedWithCopies, Failing]),
             (Counting::Protecting, &[Silent, Restarted, Failing, SaidGoodbye]),
+            (Counting::LeftBehind, &[Silent, Restarted, Failing]),
             (Counting::Lasting, &[Silent, SilentMember, Restarted, Failing, Noticed, SaidGoodbye]),
         ];
         for (counting, expected) in rows {

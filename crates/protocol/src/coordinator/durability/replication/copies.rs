@@ -156,6 +156,16 @@ pub struct Protection {
 
 impl Protection {
     pub fn of(cx: &Context) -> Self {
+        Self::by(cx, Counting::Protecting)
+    }
+
+    /// For steps that are agreed already. Without members nobody can save a snapshot in place of the departing hosts'
+    /// copies, and their disks are what is left of the job.
+    pub fn for_agreed_steps(cx: &Context) -> Self {
+        Self::by(cx, if cx.job.membership.is_empty() { Counting::LeftBehind } else { Counting::Protecting })
+    }
+
+    fn by(cx: &Context, counting: Counting) -> Self {
         let commit = &cx.job.commit;
         let log_description = commit.log_since_snapshot().map(encoded_len).sum();
         if commit.snapshot.is_none() {
@@ -167,7 +177,7 @@ impl Protection {
         if commit.has_inherited_pieces() {
             return Self { copies: 0, lacks_copies: true, stored, log_description };
         }
-        let pieces = PieceMap::of(cx, Counting::Protecting);
+        let pieces = PieceMap::of(cx, counting);
         let stays = |peer: &&Peer| peer.goodbye.is_none();
         let staying: Vec<&Peer> = replica_hosts(cx).filter(stays).take(cx.config.copies as usize).collect();
 
