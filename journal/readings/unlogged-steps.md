@@ -11,7 +11,12 @@ An independent review read what `--save-every` changed in the oracle, which it h
 | `unlogged.rs` lets a step be given up if each such worker is dead or unfit. | It never applies. | Looser than the manual, as below. |
 | `unlogged.rs` forbids an unlogged step in the log. | It never applies. | A new demand. |
 
-Two gaps are left. Neither can excuse a wrong sum or the loss of a committed step.
+The reading found two gaps, which are closed since. Neither could excuse a wrong sum or the loss of a committed step.
 
 - **The oracle believes the leader's mark.** It never demands that only a job with the flag has unlogged steps, or that a step which ends with `commit` has none. A leader that marked steps wrongly would get the weaker check of reloads. The window of 10 s would still bind it, and a script covers `commit`.
 - **A worker is unfit too easily.** The manual gives steps up if their workers *stay* paused, hung or cut off, while another worker waits with the committed state. For the oracle, one such moment since 3 s before the leader's claim is enough, however long that leader has been in office, and no other worker need wait. A worker with a notice, or outside its loop, is unfit too. So only the scripts in `save_every.rs` show that a short pause, an excuse or a notice costs no step.
+
+## The stricter oracle
+- A step may be marked unlogged only by a leader that was started with the flag, and only if it doesn't end with `commit`.
+- A step that a live worker has may be given up only if that worker's state is wrong, or if it has been paused, hung or without the store for 2 s on end while another worker had the committed state. A notice, or a place outside the loop, excuses nothing.
+- A worker whose whole host was paused or cut off from the leader is still judged by `survivors.rs`, as with a log.

@@ -97,6 +97,8 @@ impl Control {
             ledger,
             started: world.now,
             claimed: world.now,
+            saves_every: !forgets_save_flag
+                && matches!(world.scenario.save, instep_protocol::coordinator::SaveMode::Every(_)),
             heard: BTreeMap::new(),
             heard_at_fence: BTreeMap::new(),
             judged_fence: None,
@@ -340,7 +342,8 @@ impl Control {
                     world.check(judged);
                 }
                 if let Item::Entry(entry) = &item {
-                    world.oracle.unlogged.note_entry(&entry.body);
+                    let judged = world.oracle.unlogged.judge_entry(&entry.body, world.knowledge[control].saves_every);
+                    world.check(judged);
                 }
                 if let Item::Checkpoint(state) = &item {
                     self.judge_steps_kept(world, &state.commit);

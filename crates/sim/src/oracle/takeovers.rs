@@ -58,6 +58,8 @@ pub struct LeaderKnowledge {
     /// When its process started, and when it last claimed that ledger.
     pub started: Time,
     pub claimed: Time,
+    /// It was started with `--save-every`.
+    pub saves_every: bool,
     /// The job that its ledger had then.
     pub ledgers_job_at_claim: Option<JobId>,
     /// And its newest agreed step.

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use instep_protocol::Step;
 use instep_protocol::local::Ending;
 use instep_protocol::message::Rest;
-use instep_protocol::{Step, Time};
 
 use super::process::Simulated;
 use super::{Input, Worker, name};
@@ -33,10 +33,8 @@ impl Loop {
 }
 
 impl Worker {
-    pub fn is_sound_and_in_its_loop(&self, now: Time) -> bool {
-        let user = &self.user;
-        let is_wrong = user.drifted.is_some() || user.misreplayed || user.is_called_drifted;
-        !is_wrong && !self.resting && !user.noticed && user.hangs_until <= now
+    pub fn has_wrong_state(&self) -> bool {
+        self.user.drifted.is_some() || self.user.misreplayed || self.user.is_called_drifted
     }
 
     /// Whether `job.outcome` is true.
