@@ -245,3 +245,27 @@ def test_a_job_that_began_with_a_checkpoint_adopts_a_rate_once_the_hint_is_follo
         run_here(cluster, migrate, new, env=env)
     assert run_here(cluster, migrate, new | {"loads": False}, env=env) == pytest.approx([rate, 0.01])
     assert run_here(cluster, migrate, new | {"loads": False, "until": 6})
+
+
+def start_with_a_rate_in_a_tensor(until, rate=0.01, loads=False):
+    """SGD has no moments, so its only sign of a checkpoint is that the group's rate is no longer the constructor's."""
+    model = torch.nn.Linear(3, 1)
+    optimizer = torch.optim.SGD(model.parameters(), torch.tensor(rate, dtype=torch.float64))
+    if loads:
+        optimizer.load_state_dict(optimizer.state_dict())
+    with instep.torch.join(model, optimizer, batch=1) as job:
+        for step in job.steps(until):
+            model(torch.ones(3)).sum().backward()
+            step.commit()
+    return optimizer.param_groups[0]["lr"].item()
+
+
+@pytest.mark.parametrize("loads", [True, False])
+def test_a_rate_in_a_tensor_may_be_loaded_in_one_run_and_not_in_the_next(cluster, loads):
+    program, env = start_with_a_rate_in_a_tensor, {"INSTEP_ADOPT_SETTINGS": "4"}
+    run_here(cluster, program, {"until": 2, "loads": loads})
+    assert run_here(cluster, program, {"until": 4, "loads": not loads}) == 0.01
+    with pytest.raises(instep.StateMismatch, match=r"lr is 0.001 here but 0.01 in the job"):
+        run_here(cluster, program, {"until": 6, "rate": 0.001})
+    assert run_here(cluster, program, {"until": 6, "rate": 0.001}, env=env) == 0.001
+    assert run_here(cluster, program, {"until": 8, "rate": 0.001}) == 0.001

@@ -16,7 +16,7 @@ from typing import Any
 import torch
 from torch.optim.lr_scheduler import LRScheduler
 
-from ..._arrays.tensors import adopt_layouts
+from ..._arrays.tensors import Layout, adopt_layouts, overlapping
 from ..._arrays.view import is_distributed
 from ..._checks.local import Local
 from ..._errors import StateMismatch
@@ -79,6 +79,7 @@ class State:
         self.is_format_4 = False
         self.difference: str | None = None
         """How the arrays with which this worker joined differ from those that the job began with."""
+        self._own_tied_rates = self._tied_rates()
         self._is_amended = False
         self._is_checked = False
         """Whether the program has been found to be the job's since the last load."""
@@ -112,6 +113,7 @@ class State:
             self._load(state)
             may_differ = self._is_amended or bool(self._additions()) or self.objects.has_new_locals()
             may_differ |= self._settings.lacks_the_jobs_checkpoint()
+            may_differ |= not self.is_format_4 and self._tied_rates() != self._own_tied_rates
         except StateMismatch as error:
             if difference is None or self._is_amended or "another model" not in str(error):
                 raise
@@ -123,6 +125,11 @@ class State:
             )
         if difference is not None and not may_differ:
             raise StateMismatch(f"this worker has another model than the job: {difference}")
+
+    def _tied_rates(self) -> set[frozenset[str]]:
+        """The places that hold one tensor as a rate. Loading a checkpoint parts them, and may leave no other sign."""
+        arrays = self.objects.first_arrays().items()
+        return set(map(frozenset, overlapping({path: Layout.of(it) for path, it in arrays if _may_be_a_rate(it)})))
 
     def _load(self, state: dict[str, Any]) -> None:
         check_same_tensors(_MODEL, self._buffers.model_state(), state[_MODEL])
