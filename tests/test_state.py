@@ -1,6 +1,7 @@
 """Every kind of Python state reaches the other workers whole: before step 1, and from a snapshot taken later."""
 
 import collections
+import contextlib
 import ctypes
 import mmap
 import os
@@ -175,10 +176,25 @@ def share_a_tensor():
 
 
 @pytest.mark.cold
-@pytest.mark.xfail(raises=ChildProcessError, reason="journal/bugs/storage-that-moves-between-steps.md")
 def test_a_loop_may_move_a_tensor_to_shared_memory(cluster):
     # The C library then returns the old memory to the kernel at once.
     host = cluster.host(share_a_tensor, env={"MALLOC_MMAP_THRESHOLD_": "65536"}, patience=60)
     if host.wait() and "SIGSEGV" in host.output():
         raise ChildProcessError(host.output())
     cluster.finish(host)
+
+
+@pytest.mark.parametrize("changes", [False, True])
+def test_a_tensor_that_has_moved_is_still_the_state_and_its_old_memory_is_freed(changes):
+    import torch
+
+    state = {"w": torch.zeros(2 << 20)}
+    state["tail"] = state["w"][5:]
+    with pytest.raises(instep.UsageError, match="state") if changes else contextlib.nullcontext():
+        with instep.join(state, lambda update: state["w"].add_(1), batch=1) as job:
+            for step in job.steps(until=8):
+                step.advance()
+                if step.number == 3:
+                    old_memory = state["w"].untyped_storage()._instep_owner
+                    state["w"].share_memory_().add_(int(changes))
+    assert changes or (state["tail"].eq(8).all() and old_memory() is None)

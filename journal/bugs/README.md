@@ -47,7 +47,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [New checks refused programs that ran rightly on 0.2.0](sound-programs-refused-by-new-checks.md)
 - [On starved machines, a wide fleet sometimes removes a healthy host](starved-host-removed-from-a-wide-fleet.md)
 - [A tensor's storage that moves between two steps](storage-that-moves-between-steps.md)
-- [A tensor as the rate, a checkpoint and new settings](tensor-rate-after-a-checkpoint.md)
 - [A time that an optimizer first stores after step 1](time-stored-after-the-first-step.md)
 
 ## What is left is a limit of the promises
@@ -563,6 +562,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The last members left with every copy, although their replacements' hosts were connected](last-members-leave-with-every-copy.md)
 - [After a job's end, a damaged snapshot and a lost log were not repaired in the store](last-snapshot-damaged-by-the-store.md)
 - [Hosts exited with 0 although the store had lost the last snapshot](last-snapshot-lost-by-the-store.md)
+- [The last agreed steps are lost when every worker fails](last-steps-of-departing-hosts.md)
 - [A member that hashed a result in the others' place was removed as late](late-for-hashing-in-the-others-place.md)
 - [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
 - [The leader changed whenever all hosts were lost, and a second standby deposed the first](leader-changes-when-all-hosts-are-lost.md)
@@ -695,6 +695,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Members that could never get the last step held up the only one that had it](stranded-members-hold-up-the-repair.md)
 - [A drifted survivor was believed although the other hosts came back before its state was committed](survivor-believed-although-the-hosts-return.md)
 - [A takeover delayed commits by snapshot by two further snapshots' time](takeover-delays-commits-by-snapshot.md)
+- [A tensor as the rate, a checkpoint and new settings](tensor-rate-after-a-checkpoint.md)
 - [A tensor that a step had made lost its class, and a late parametrization made a job unloadable](tensor-subclasses-and-parametrizations.md)
 - [A restart undid a thaw between two loops, if the program skips finished epochs](thaw-between-loops-is-undone.md)
 - [Tied or disputed members drop their states although the saved data is lost](tied-members-drop-their-states.md)

@@ -13,6 +13,7 @@ from typing import Any
 import numpy as np
 
 from .._arrays.jax import from_jax, is_jax
+from .._arrays.lasting import lasting
 from .._arrays.tensors import Array, Layout, check_not_masked, from_torch, is_torch, locked_owner, numpy_dtype
 from .._arrays.view import local_part
 from .._errors import UnsupportedType
@@ -37,7 +38,7 @@ def portable(value: Any, name: str, classes: Classes) -> tuple[str, Array, Array
     original: Array | Layout | None = None
     subclass = ""
     if is_torch(value):
-        kind, array = "torch", from_torch(value, name)
+        kind, array = "torch", from_torch(lasting(value), name)
         original = array if value.is_cpu else Layout.of(value)
         if description := classes.describe_tensor(value, name):
             subclass = f',"class":{description}'

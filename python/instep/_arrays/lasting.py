@@ -1,0 +1,39 @@
+"""Views of a PyTorch tensor that stay valid while the program's own code runs.
+
+A view keeps a storage alive, but not its memory: `share_memory_` gives the storage other memory, and frees the old.
+So the memory is handed to an owner that the program never sees. See journal/bugs/storage-that-moves-between-steps.md.
+"""
+
+import sys
+import weakref
+from typing import Any
+
+_OWNER = "_instep_owner"
+
+
+def lasting(tensor: Any) -> Any:
+    """A tensor with the same elements at the same address, which nothing that is done to `tensor` can free."""
+    torch = sys.modules["torch"]
+    is_plain = type(tensor) in (torch.Tensor, torch.nn.Parameter) and tensor.layout == torch.strided and tensor.is_cpu
+    if not is_plain or tensor.is_quantized or tensor.is_nested or tensor.is_conj() or tensor.is_neg():
+        return tensor
+    if not (storage := tensor.untyped_storage()).nbytes():
+        return tensor
+    known = vars(storage).get(_OWNER)
+    owner = known and known()
+    if owner is None or owner.data_ptr() != storage.data_ptr():
+        # Shared and pinned memory are known by their owners. Older versions of PyTorch can't change an owner.
+        if storage.is_shared() or tensor.is_pinned() or not hasattr(storage, "_swap_data_ptr_"):
+            return tensor
+        owner = _take_memory(storage)
+    return tensor.new_empty(0).set_(owner, tensor.storage_offset(), tensor.shape, tensor.stride())
+
+
+def _take_memory(storage: Any) -> Any:
+    """Returns the new owner. The storage has its address throughout, and then keeps the owner alive."""
+    construct = sys.modules["torch"]._C._construct_storage_from_data_pointer
+    owner = construct(storage.data_ptr(), storage.device, storage.nbytes())
+    storage._swap_data_ptr_(owner)
+    storage._swap_data_ptr_(owner[:])
+    setattr(storage, _OWNER, weakref.ref(owner))
+    return owner
