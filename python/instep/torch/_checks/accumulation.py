@@ -11,6 +11,7 @@ from typing import Any
 
 from ..._errors import UsageError
 from ..._native import note_wrong_arguments
+from .check import Check
 
 
 def check_is_not_accumulating(parts: Sequence[object]) -> None:
@@ -29,7 +30,7 @@ def _check(divisor: int) -> None:
         )
 
 
-class Accumulation:
+class Accumulation(Check):
     """Wraps `Accelerator.backward` until `close`, since the setting may also be changed after `join`."""
 
     def __init__(self, global_batch: int | None) -> None:

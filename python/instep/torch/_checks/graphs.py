@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import torch
 
 from ..._errors import UsageError
+from .check import Check
 
 _COMPARED_ELEMENTS = 4096
 _MOST_WATCHED = 3
@@ -16,13 +17,23 @@ _LARGEST_KEPT = 1 << 20
 """A gradient with more bytes is kept only if it was made before the loop."""
 
 
-class DroppedGradients:
+class DroppedGradients(Check):
     def __init__(self, parameters: Sequence[torch.nn.Parameter]) -> None:
         self._smallest = sorted((it for it in parameters if it.requires_grad), key=torch.numel)[:_MOST_WATCHED]
         self._kept: list[torch.Tensor] = []
         self._copies: list[torch.Tensor] = []
 
-    def keep(self, *, of_any_size: bool) -> None:
+    def begin_step(self, number: int) -> None:
+        self._keep(of_any_size=True)
+        self._copies = [it.clone() for it in self._kept]
+
+    def after_backward(self, *, has_gradients: bool) -> None:
+        if has_gradients:
+            self._keep(of_any_size=False)
+        else:
+            self._check_kept()
+
+    def _keep(self, *, of_any_size: bool) -> None:
         """Called before the parameters' gradients are dropped."""
         gradients = [it.grad for it in self._smallest if it.grad is not None and it.grad.layout == torch.strided]
         gradients = [it for it in gradients if type(it) is torch.Tensor and 0 not in it.stride()]
@@ -31,11 +42,7 @@ class DroppedGradients:
             self._kept = list(map(_first_elements, small))
             self._copies = []
 
-    def begin_step(self) -> None:
-        self._copies = [it.clone() for it in self._kept]
-
-    def check(self) -> None:
-        """Called at the end of a step that has left no gradient in any parameter."""
+    def _check_kept(self) -> None:
         for gradient, copy in zip(self._kept, self._copies, strict=False):
             if gradient.any() and not torch.equal(gradient.nan_to_num(), copy.nan_to_num()):
                 raise UsageError(

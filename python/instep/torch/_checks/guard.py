@@ -34,6 +34,7 @@ from .._attributes import Objects, Saved, first_difference
 from .._program.modules import ModuleTree
 from .._program.trees import leaves, orders
 from .._state.extras import Extra
+from .check import Check
 from .leftovers import OF_A_BUFFER, Leftovers
 
 _SAMPLED_ELEMENTS = 16
@@ -50,7 +51,7 @@ class Parts(Protocol):
     def jobs_extras(self) -> Mapping[str, Extra]: ...
 
 
-class Guard:
+class Guard(Check):
     def __init__(
         self,
         tree: ModuleTree,
@@ -106,6 +107,9 @@ class Guard:
         for (name, parameter), version in zip(self._parameters.items(), self._versions, strict=True):
             if name not in self._checksums and parameter._version == version:
                 self._checksums[name] = checksum(parameter)
+
+    def end_loop(self) -> None:
+        self.lend()
 
     def forget_versions(self) -> None:
         """For writes that `lend` came too late for. The samples still show most, and the state's hash shows any."""

@@ -27,6 +27,7 @@ from ..._native import version_of_dicts
 from .._program.code import codes_in, reachable
 from .._program.modules import ModuleTree
 from .._program.plain import original_of
+from .check import Check, Taken
 
 _PLAIN = frozenset([bool, int, float, str, np.bool_, np.int32, np.int64, np.float32, np.float64])
 _ABSENT: Any = object()
@@ -48,7 +49,7 @@ class _Attribute(NamedTuple):
     name: str
 
 
-class Leftovers:
+class Leftovers(Check):
     def __init__(self, tree: ModuleTree, local: Local) -> None:
         self._tree = tree
         self._local = local
@@ -101,9 +102,9 @@ class Leftovers:
         self._left = self._changed()
         self._set_traps(self._left)
 
-    def begin_step(self, step: int) -> None:
+    def begin_step(self, number: int) -> None:
         self.end_loop()
-        if self._codes and self._last_step != step - 1:
+        if self._codes and self._last_step != number - 1:
             watched = (each for each in self._first if each.name not in self._local.names)
             self._reported = {each for each in watched if self._code(each) in self._codes} - self._left
             self._set_traps(self._reported)
@@ -149,8 +150,8 @@ class Leftovers:
             self._first |= {_Attribute(self._modules.index(module), name): it for name, it in values.items()}
             self._index()
 
-    def note_taken(self, step: int) -> None:
-        self._last_step = step
+    def after_step(self, step: Taken) -> None:
+        self._last_step = step.applied
 
     def close(self) -> None:
         """Removes every trap."""

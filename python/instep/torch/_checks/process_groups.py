@@ -18,6 +18,7 @@ from ..._errors import UsageError
 from ..._native import note_wrong_arguments
 from .._groups import sums
 from .._groups.processes import processes
+from .check import Check
 
 _WITHOUT_DATA = {"barrier", "monitored_barrier_", "check_for_nan"}
 _OWN_USE = (
@@ -40,7 +41,7 @@ def check_has_no_synced_batch_norm(model: torch.nn.Module) -> None:
         )
 
 
-class Collectives:
+class Collectives(Check):
     """Watches PyTorch's collectives and Accelerate's from `watch` until `close`."""
 
     def __init__(self, model: torch.nn.Module) -> None:
@@ -62,8 +63,9 @@ class Collectives:
     def close(self) -> None:
         self._undo.close()
 
-    def note_trained(self) -> None:
-        """Called when the loop has computed a step's gradients."""
+    def after_backward(self, *, has_gradients: bool) -> None:
+        if not has_gradients:
+            return
         self._trains_in_training_mode = self._model.training
         what, self._assumed_evaluating = self._assumed_evaluating, None
         if what is not None and not self._model.training:

@@ -5,9 +5,10 @@ from typing import Any
 from torch.amp.grad_scaler import GradScaler
 
 from ..._errors import UsageError
+from .check import Check
 
 
-class Scaling:
+class Scaling(Check):
     """Wraps `GradScaler.scale` until `close`. A call leaves no other trace, and the scaler may be unknown to `join`."""
 
     def __init__(self, scaler: GradScaler | None) -> None:
@@ -22,11 +23,12 @@ class Scaling:
 
         GradScaler.scale = scale  # type: ignore[method-assign, assignment]
 
-    def begin_step(self) -> None:
+    def begin_step(self, number: int) -> None:
         self._used.clear()
 
-    def check(self) -> None:
-        """Called when the loop has computed a step's gradients."""
+    def after_backward(self, *, has_gradients: bool) -> None:
+        if not has_gradients:
+            return
         if self._used - self._given:
             raise UsageError(
                 "the loss was scaled by a GradScaler that join() was not given, so the gradients would be far too "

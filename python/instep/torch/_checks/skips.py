@@ -7,6 +7,7 @@ loss scale has fallen so low that its reciprocal is infinite. See journal/non-fi
 from torch.amp import GradScaler
 
 from ..._errors import changed_state
+from .check import Check, Taken
 
 # More than the leader allows, since its error names the worker and the samples.
 _MOST_IN_A_ROW = 160
@@ -16,16 +17,15 @@ _HINT = (
 )
 
 
-class Skips:
+class Skips(Check):
     def __init__(self) -> None:
         self._steps: set[int] = set()
 
-    def check(self, applied: int, *, is_skipped: bool) -> None:
-        """Called after each of this worker's attempts, with the last step that it has applied."""
-        if not is_skipped:
+    def after_step(self, step: Taken) -> None:
+        if not step.is_skipped:
             self._steps.clear()
             return
-        self._steps.add(applied)
+        self._steps.add(step.applied)
         if len(self._steps) >= _MOST_IN_A_ROW:
             raise changed_state(
                 f"{len(self._steps)} steps in a row were skipped from step {min(self._steps)} on, since the averaged "

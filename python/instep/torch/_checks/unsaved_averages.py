@@ -26,6 +26,7 @@ from ..._arrays.view import local_part
 from ..._errors import changed_state
 from .._program.optimizers import parameters_of
 from .._program.search import PLAIN_TENSORS, Found, Reference, Search
+from .check import Check, Taken
 from .is_average import has_moved_to, is_averaging, may_any_be_averaging
 
 _SAMPLED_ELEMENTS = 64
@@ -87,7 +88,7 @@ class _Listings(NamedTuple):
     state: Callable[[], list[object]]
 
 
-class Averages:
+class Averages(Check):
     def __init__(
         self,
         model: torch.nn.Module,
@@ -124,11 +125,11 @@ class Averages:
         for each in self._parameters:
             each.begin_loop(listings)
 
-    def check(self, step: int) -> None:
-        """Called after each step. Raises `UsageError` once the loop has moved a tensor as it would an average."""
+    def after_step(self, step: Taken) -> None:
+        """Raises `UsageError` once the loop has moved a tensor as it would an average."""
         listings = self._listings()
         for each in self._parameters:
-            each.check(step, listings)
+            each.check(step.number, listings)
         if len(self._parameters) < _MOST_WATCHED and (suspect := self._survey.take_suspect(listings)):
             self._parameters.append(_AveragesOf(*suspect, self._everything))
             self._parameters[-1].begin_loop(listings)

@@ -22,8 +22,8 @@ from ..._native import note_wrong_arguments
 from ..._records import Receipt
 from ..._replica import Update
 from ..._step import Op
+from .._checks.check import Taken
 from .._checks.skips import check_may_finish
-from .._checks.unsaved_averages import Averages
 from .._job import Job, Step, guarded, join, leaving_if_wrong
 from .._program.optimizers import parameters_of
 from .._program.wire import LOCAL_STEPS
@@ -199,9 +199,9 @@ class LocalJob:
         local.check_between_steps()
         local.check_schedule()
         local.loop.check_model()
+        local.watch_averages(self._outer._training)
         local.loop.begin(is_in_a_step=self._offered is not None and not self._offered._is_taken)
         local.loop.is_open = True
-        averages = local.watch_averages(self._outer._training)
         for outer in self._outer.steps(until):
             self._check_local_steps()
             self._ahead = self._plan(outer)
@@ -209,7 +209,7 @@ class LocalJob:
                 self._hand_over(outer)
                 outer.advance()
             while self._ahead and outer.refusal is None and self._number == outer.number:
-                yield from self._offer(outer, self._ahead.pop(0), averages)
+                yield from self._offer(outer, self._ahead.pop(0))
             local.check_between_steps()
         self._check_local_steps()
         self._begin_anew(0)
@@ -217,7 +217,7 @@ class LocalJob:
         if self._outer.outcome == "finished":
             check_may_finish(local.scaler)
 
-    def _offer(self, outer: Step, planned: _Planned, averages: Averages) -> Iterator[LocalStep]:
+    def _offer(self, outer: Step, planned: _Planned) -> Iterator[LocalStep]:
         (number, samples), began, local = planned, time.monotonic(), self._local
         local.begin_step(outer, number, len(samples), scheduled=number - 1 - self._start_step * self.local_steps)
         step = self._offered = LocalStep(self, outer, number, samples, is_last=not self._ahead)
@@ -232,7 +232,7 @@ class LocalJob:
         if not step._is_taken:
             step.abort()
             return
-        averages.check(number)
+        local.checks.after_step(Taken(number, number, local.skipped))
         if self._ahead:
             self.excuse(max(_PATIENCE[0] * (time.monotonic() - began), _PATIENCE[1]))
 
@@ -251,7 +251,7 @@ class LocalJob:
         self._sums.submit(outer)
         outer.submit(LOCAL_STEPS, np.array([self.local_steps], np.int64), "max")
         # The local steps have unscaled their gradients, so the movement is not scaled.
-        self._outer._gradients._scaling.begin_step()
+        self._outer._gradients.scaling.begin_step(outer.number)
         self._local.hand_over(outer)
 
     def _plan(self, outer: Step) -> list[_Planned]:

@@ -60,6 +60,7 @@ class LocalTraining(Trained):
             compares_weights=False,
             is_hashed=False,
         )
+        self.checks.add(self.guard)
         self._averages: Averages | None = None
         self.jobs_objects: dict[str, object] = {}
         """By path, what the job saves besides the model."""
@@ -111,14 +112,13 @@ class LocalTraining(Trained):
             self.outer.pass_flags()
             self.outer.check_is_same()
 
-    def watch_averages(self, outer: Training) -> Averages:
+    def watch_averages(self, outer: Training) -> None:
         """The job's own search for an average that the loop keeps sees only the outer copy."""
         if self._averages is None:
             self._averages = Averages(
                 self.model, self.parameters, self.optimizers[0], outer.state_dict, outer.averages.search
             )
-        self._averages.begin_loop()
-        return self._averages
+            self.checks.add(self._averages)
 
     def _applying(self) -> contextlib.AbstractContextManager[None]:
         return self._averages.applying() if self._averages else contextlib.nullcontext()
@@ -199,7 +199,7 @@ class LocalTraining(Trained):
         self.schedule.go_to(scheduled)
         self.has_jobs_weights, self._has_job_trained = False, outer._training.has_trained()
         self.buffers.reset()
-        self.leftovers.begin_step(number)
+        self.checks.begin_step(number)
         self._gradients.begin(outer._step, samples, may_send_early=False)
         self.guard.remember()
 

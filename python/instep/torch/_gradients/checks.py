@@ -58,10 +58,9 @@ class Gradients:
         self._late_modes: set[bool] = set()
         """The model's `training` in each backward pass since `check`."""
         self._has_trained = training.has_trained
-        self._scaling = Scaling(training.scaler)
-        self._accumulation = Accumulation(global_batch)
-        self._collectives = training.collectives
-        self._dropped = DroppedGradients(self._parameters)
+        self.scaling = Scaling(training.scaler)
+        self._checks = training.checks
+        self._checks.add(self.scaling, Accumulation(global_batch), DroppedGradients(self._parameters))
         self._local_edits = local_edits
         self._samples: int | None = None
         """How many the open step has, if there is one."""
@@ -96,10 +95,7 @@ class Gradients:
         return partial(self._hooks.after_pass, index)
 
     def begin(self, step: Step, samples: int, *, may_send_early: bool) -> None:
-        self._dropped.keep(of_any_size=True)
         self.discard()
-        self._dropped.begin_step()
-        self._scaling.begin_step()
         self._sharding.begin_attempt(step)
         if self._has_several_optimizers:
             self._began_frozen = {index for index, each in enumerate(self._parameters) if not each.requires_grad}
@@ -127,8 +123,6 @@ class Gradients:
 
     def close(self) -> None:
         self.discard()
-        self._scaling.close()
-        self._accumulation.close()
         self._hooks.close()
         for handle in self._handles:
             handle.remove()
@@ -143,12 +137,7 @@ class Gradients:
         self._sharding.check_step()
         find_edited, self._find_edited = self._find_edited, None
         edited = find_edited() if find_edited else self._edited(self._indices)
-        if self.used().any():
-            self._scaling.check()
-            self._collectives.note_trained()
-            self._dropped.keep(of_any_size=False)
-        else:
-            self._dropped.check()
+        self._checks.after_backward(has_gradients=bool(self.used().any()))
         self._check(edited, self._own_divisors(samples, weight))
         self._was_training = self._model.training
         is_any_stale = self._hooks.learn(samples, edited)

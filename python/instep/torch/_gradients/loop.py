@@ -36,20 +36,18 @@ class Loop:
         # A loop that was left in the middle of a step has left that step's changes behind.
         if not is_in_a_step:
             self._trained.buffers.check_between_steps()
-        self._trained.leftovers.begin_loop()
+        self._trained.checks.begin_loop()
 
     def handle_break(self) -> None:
         # An iterator that the program has kept may be closed only as the interpreter shuts down, when reading a tensor
         # makes PyTorch abort the process.
         if self.is_open and not sys.is_finalizing():
-            self._trained.leftovers.end_loop()
-            self._trained.guard.lend()
+            self._trained.checks.end_loop()
 
     def end(self) -> None:
         self.is_open = False
-        self._trained.leftovers.end_loop()
         self.discard_step()
-        self._trained.guard.lend()
+        self._trained.checks.end_loop()
 
     def end_step(self, number: int, *, is_taken: bool, is_refused: bool) -> None:
         """Raises `UsageError` for what the next step would drop, a replay would cover up or a snapshot would save."""

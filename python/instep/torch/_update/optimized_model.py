@@ -11,6 +11,7 @@ from torch.nn.utils.prune import BasePruningMethod
 from ..._checks.local import Local
 from ..._errors import UsageError
 from ..._sampling.board import board
+from .._checks.check import Checks
 from .._checks.guard import Guard
 from .._checks.leftovers import Leftovers
 from .._checks.process_groups import Collectives
@@ -65,15 +66,16 @@ class Trained:
         self.usage = Usage(len(self.parameters))
         self.leftovers = Leftovers(self._tree, local)
         self.collectives = Collectives(original_of(model))
+        self.checks = Checks()
+        self.checks.add(self.leftovers, self.collectives)
 
     def _wrap(self, stepping: Stepping) -> None:
         """This changes the optimizers until `close`, so it comes after all that may refuse the program."""
         self._wrappers = by_name("optimizer", list(map(Wrapper, stepping.optimizers)))
 
     def close(self) -> None:
-        self.collectives.close()
+        self.checks.close()
         self.sharding.close()
-        self.leftovers.close()
         for wrapper in self._wrappers.values():
             wrapper.close()
 

@@ -97,6 +97,7 @@ class Training(Trained):
         )
         self.guard = Guard(self._tree, self._innermost, scaler, self.state, declared.names, self.leftovers)
         self.averages = Averages(model, self.parameters, self.optimizers[0], self.state.state_dict)
+        self.checks.add(self.guard, self.averages)
         self._wrap(stepping)
         # A scheduler may hold a wrapper, which that has changed.
         self.guard.remember()
@@ -179,7 +180,7 @@ class Training(Trained):
         self.buffers.reset()
         self.freezing.begin_step(step.number)
         self.sampling.begin_step(step.number, has_trained=self.has_trained(), adopts=self.state.adopts_in(step))
-        self.leftovers.begin_step(step.number)
+        self.checks.begin_step(step.number)
         return True
 
     def apply(self, update: Update) -> None:
