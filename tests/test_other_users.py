@@ -34,7 +34,7 @@ def record_stop_request(cluster) -> tuple[bytes, bytes]:
     with socket.create_server(split(address)) as server:
         cluster.spawn("recorded", [INSTEP, "stop", "--join", address])
         request = stranger.first_request(server)
-    return stranger.greeting()[:8] + bytes(34), request
+    return stranger.greeting(has_token=False), request
 
 
 @pytest.mark.parametrize("hangs_up", [False, True])

@@ -6,10 +6,12 @@ import hmac
 import os
 import socket
 import struct
+from pathlib import Path
 
 from .tap import split
 
 VERSION = 9
+_MESSAGES = Path(__file__).parents[2] / "crates/mangle/tests/golden/messages.txt"
 _GREETING_BYTES = 42
 _PROOF_BYTES = 32
 
@@ -18,8 +20,9 @@ def connect(address: str) -> socket.socket:
     return socket.create_connection(split(address), timeout=60)
 
 
-def greeting(version: int = VERSION) -> bytes:
-    return b"instep" + struct.pack("<H??", version, True, False) + os.urandom(32)
+def greeting(version: int = VERSION, has_token: bool = True) -> bytes:
+    fingerprint = hashlib.sha256(_MESSAGES.read_bytes()).digest()[:4]
+    return b"instep" + struct.pack("<H??", version, has_token, False) + fingerprint + os.urandom(28)
 
 
 def prove(connection: socket.socket, token: str) -> tuple[bytes, bool]:

@@ -88,6 +88,7 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Cli::parse().command;
+    instep_net::name_this_build(VERSION);
     let outcome = match first_process::serve() {
         Ok(None) => execute(command),
         Ok(Some(code)) => Ok(code),

@@ -50,7 +50,8 @@ pub fn handshake(input: &[u8]) {
 }
 
 pub fn greetings() -> Vec<Vec<u8>> {
-    let greeting = |tls| [&b"instep"[..], &instep_net::VERSION.to_le_bytes(), &[1, tls], &[7; 32]].concat();
+    let messages = instep_protocol::message::layout_fingerprint().to_be_bytes();
+    let greeting = |tls| [&b"instep"[..], &instep_net::VERSION.to_le_bytes(), &[1, tls], &messages, &[7; 28]].concat();
     // The record, the message, and then a client's hello with one cipher and the extension that asks for TLS 1.3.
     let hello =
         [&[22, 3, 1, 0, 54, 1, 0, 0, 50, 3, 3][..], &[9; 32], &[0, 0, 2, 19, 1, 1, 0, 0, 7, 0, 43, 0, 3, 2, 3, 4]];

@@ -176,7 +176,7 @@ impl Listener {
                                     // Port probes and diallers that gave up are routine.
                                     Err(Error::Closed) => tracing::debug!("{peer} hung up during the handshake"),
                                     Err(error) => {
-            if matches!(error, Error::Version { ours, theirs } if theirs < ours) { (self.on_earlier_version)(peer); }
+            if matches!(&error, Error::Version { ours, theirs } if theirs.protocol < ours.protocol) { (self.on_earlier_version)(peer); }
             self.complaints.turned_away(peer, &error);
             }
                                 }

@@ -3,6 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
+use crate::Build;
 use crate::security::MIN_TOKEN_CHARS;
 
 /// A failure to set up or use a connection. After any of them the connection is of no further use.
@@ -22,8 +23,8 @@ pub enum Error {
     Stranger,
     #[error("the other end did not prove the job's token in time")]
     Slow,
-    #[error("the other end speaks protocol version {theirs} and this one {ours}; run the same release everywhere")]
-    Version { ours: u16, theirs: u16 },
+    #[error("the other end runs {theirs}, and this one {ours}; run the same release everywhere")]
+    Version { ours: Build, theirs: Build },
     #[error("{} uses TLS; give --no-tls to every command or to none", only(*.here))]
     TlsOnOneSide { here: bool },
     #[error("{} has a token; give every machine the same INSTEP_TOKEN or --token-file", only(*.here))]

@@ -1,6 +1,7 @@
 //! Authenticated, framed connections between machines. It knows nothing of what the messages mean.
 #![forbid(unsafe_code)]
 
+mod build;
 mod connect;
 mod counters;
 mod error;
@@ -17,6 +18,7 @@ mod socket;
 mod tls;
 mod writer;
 
+pub use build::{Build, name_this_build};
 pub use connect::{Listener, dial, dial_within};
 pub use counters::network_counts;
 pub use error::Error;

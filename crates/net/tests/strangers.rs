@@ -145,7 +145,15 @@ async fn a_reflected_proof_proves_nothing() {
 #[tokio::test]
 async fn another_version_is_named() {
     let error = dial_a_mirror(|greeting| greeting[6..8].copy_from_slice(&999u16.to_le_bytes())).await;
-    assert!(error.is_rejection() && matches!(error, Error::Version { ours: VERSION, theirs: 999 }));
+    assert!(error.is_rejection());
+    assert!(matches!(error, Error::Version { ours, theirs } if (ours.protocol, theirs.protocol) == (VERSION, 999)));
+}
+
+#[tokio::test]
+async fn a_build_of_the_same_version_with_other_messages_is_refused_and_named() {
+    let error = dial_a_mirror(|greeting| greeting[10..26].copy_from_slice(b"\0\0\0\x010.2.0 abcdef")).await;
+    let name = format!("instep 0.2.0 abcdef (protocol version {VERSION}, messages 00000001)");
+    assert!(error.is_rejection() && error.to_string().contains(&name), "{error}");
 }
 
 #[tokio::test]
