@@ -4,6 +4,7 @@ import shutil
 
 from chronicle import kill, restart
 from harness import wait_until
+from harness.cluster import INSTEP
 from harness.store_proxy import StoreProxy
 from test_fork import BATCH, exported, train, weights_after
 
@@ -47,3 +48,28 @@ def test_a_move_fails_while_only_a_stopped_host_has_a_kept_step(cluster):
     kill(*cluster.hosts)
     shutil.rmtree(first.dir)
     assert exported(cluster, "--store", url, "--step", 50)[2] == weights_after(range(50 * BATCH))
+
+
+def test_an_export_waits_for_a_committed_step_that_is_still_being_kept(cluster):
+    url = cluster.s3()
+    with StoreProxy(cluster) as proxy:
+
+        def is_slice_of_step_5(path):
+            return "-s5-" in path and dict(proxy.puts).get(path, 0) > 100_000
+
+        proxy.fault = lambda method, path: (503, "SlowDown") if method == "PUT" and is_slice_of_step_5(path) else None
+        cluster.coordinator(store=url, keep_every=5, patience=30)
+        cluster.host(train, 2, {"compute_s": 0.02, "ballast": 4 << 20})
+        cluster.wait_committed(5)
+        impatient = cluster.attempt("export", "--step", 5, "--wait", 0, "--out", cluster.dir / "early")
+        assert impatient.returncode == 1 and "step 5 is not kept yet" in impatient.stderr
+        sources = {"leader": ["--join", cluster.addresses()], "store": ["--store", url]}
+        exports = [
+            cluster.spawn(
+                f"export-{name}", [INSTEP, "export", *source, "--step", "5", "--out", cluster.dir / f"{name}.out"]
+            )
+            for name, source in sources.items()
+        ]
+        wait_until(lambda: all("waiting for the job" in it.output() for it in exports), "the exports to wait")
+        proxy.fault = lambda *_: None
+        assert [it.wait() for it in exports] == [0, 0] and all("exported step 5" in it.output() for it in exports)

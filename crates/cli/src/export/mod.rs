@@ -11,6 +11,7 @@ mod weights;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use instep_agent::fetch::Fetcher;
@@ -21,7 +22,7 @@ use instep_worker::Outline;
 
 use self::file::Contents;
 use self::stream::Layout;
-use crate::saved_data::{Failure, Found, Source, Unrecorded};
+use crate::saved_data::{DEFAULT_WAIT_S, Failure, Found, Source, Unrecorded};
 
 /// A running job may let its snapshot go before it has heard of our hold, or because it is short of room.
 const TRIES: usize = 5;
@@ -35,6 +36,9 @@ pub struct Args {
     /// A step that the job keeps, in place of its newest snapshot. See --keep-every.
     #[arg(long, value_name = "N", conflicts_with = "allow_older")]
     step: Option<u64>,
+    /// How long to wait for that step, if it is committed and the job is still saving it.
+    #[arg(long, value_name = "SECONDS", requires = "step", default_value_t = DEFAULT_WAIT_S)]
+    wait: u64,
     /// Write only the model's tensors, under the model's own names, as `from_pretrained` and `load_state_dict` take them.
     #[arg(long, conflicts_with = "all")]
     weights: bool,
@@ -131,7 +135,10 @@ async fn export(args: &Args, out: &Path) -> anyhow::Result<Exported> {
     let mut source = Source::new(&args.join, args.dir.clone(), args.store.as_deref(), &args.security)?;
     let (mut tried, mut first_missing) = (Vec::new(), None);
     let must_be_last = !args.allow_older && args.step.is_none();
-    let mut found = source.look().await?;
+    let mut found = match args.step {
+        Some(step) => source.look_for(Step(step), Duration::from_secs(args.wait)).await?,
+        None => source.look().await?,
+    };
     let unrecorded = if args.step.is_none() { found.unrecorded().await? } else { None };
     if let Some(Unrecorded::Committed(last)) = unrecorded {
         ensure!(

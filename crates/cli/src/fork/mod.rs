@@ -8,6 +8,7 @@ mod destination;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use instep_net::SecurityArgs;
@@ -19,7 +20,7 @@ use instep_protocol::{JobId, Step};
 
 pub use self::destination::refuse_unfinished;
 use self::destination::{Destination, Place};
-use crate::saved_data::{Failure, Found, Source, transfer};
+use crate::saved_data::{DEFAULT_WAIT_S, Failure, Found, Source, transfer};
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("source").args(["from", "join"]).required(true))]
@@ -65,7 +66,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     crate::saved_data::run("the fork is not complete. Run the command again", async {
         let mut source = Source::new(&args.join, dirs, urls.first().map(|url| url.as_str()), &args.security)?;
         loop {
-            let found = source.look().await?;
+            let found = source.look_for(Step(args.step), Duration::from_secs(DEFAULT_WAIT_S)).await?;
             ensure!(
                 found.newest.snapshot.is_some(),
                 "no snapshot was found in {}\nhint: give --from with the old job's store, or with each host's directory",

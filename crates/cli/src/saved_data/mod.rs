@@ -35,6 +35,12 @@ const ELECTION: Duration = Duration::from_secs(60);
 /// How long a leader that is starting is waited for, and how often it is asked meanwhile.
 const TAKEOVER: Duration = Duration::from_secs(10);
 const ASK_EVERY: Duration = Duration::from_millis(100);
+/// With a store, a host's disk has a commit record a moment after its workers have the receipts.
+const RECORD_ON_DISKS: Duration = Duration::from_secs(2);
+/// The most time between two looks for a step that is being saved. Each may list a store.
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// How long such a step is waited for, in seconds.
+pub const DEFAULT_WAIT_S: u64 = 600;
 
 pub enum Failure {
     /// This slice can't be had, so another snapshot is worth a try.
@@ -103,6 +109,36 @@ impl Source {
             found.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
         }
         Ok(found)
+    }
+
+    /// The same, once the job is not about to keep `step`. A receipt comes before the snapshot of its step is saved.
+    pub async fn look_for(&mut self, step: Step, patience: Duration) -> anyhow::Result<Found> {
+        let (began, mut has_said_so) = (Instant::now(), false);
+        loop {
+            let has_exited = self.has_exited();
+            let found = self.look().await?;
+            let (record, waited) = (&found.newest, began.elapsed());
+            let is_saved = record.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == step);
+            let is_coming = record.step == step || (record.step < step && waited < RECORD_ON_DISKS);
+            if !record.kept.lacks(step) || is_saved || !is_coming || has_exited {
+                return Ok(found);
+            }
+            ensure!(
+                waited < patience,
+                "step {step} is not kept yet, after {} s\nhint: `instep status` says what the job waits for. If it is not \
+                 running, start it, which saves that step first",
+                waited.as_secs()
+            );
+            if waited >= RECORD_ON_DISKS && !std::mem::replace(&mut has_said_so, true) {
+                eprintln!("waiting for the job to save step {step}");
+            }
+            sleep((waited / 4).clamp(ASK_EVERY, LONGEST_PAUSE)).await;
+        }
+    }
+
+    /// Whether this is the directory of a job on one machine that is not running.
+    fn has_exited(&self) -> bool {
+        matches!(&self.dirs[..], [dir] if matches!(crate::local_job::address(dir), Ok(None)))
     }
 
     /// A slice is missing. Returns whether the next look may find more.
