@@ -46,9 +46,29 @@ struct Suspect {
     steps: BTreeSet<Step>,
     since: Time,
     exits: u32,
+    /// The name of the host of all those exits, while the job has other hosts or workers that have not had them.
+    sole_source: Option<String>,
 }
 
 impl Suspect {
+    fn describe_exits(&self, samples: &Samples) -> String {
+        let (exits, ranges) = (self.exits, samples.ranges());
+        match &self.sole_source {
+            Some(host) => format!(
+                "workers on {host} have exited {exits} times in a row, and no other has. Its log says why: one of its \
+                 devices may be broken"
+            ),
+            None => format!(
+                "{exits} workers in a row have exited while they had the samples {ranges:?}. {ADVICE}{}",
+                if self.hosts.len() == 1 {
+                    ". All ran on one host, so a device of that may be broken instead"
+                } else {
+                    ""
+                }
+            ),
+        }
+    }
+
     fn is_established(&self, now: Time, job: &JobState) -> bool {
         self.steps.len() == LEAST_HOSTS_AND_STEPS
             && self.workers >= job.membership.len().min(LEAST_HOSTS_AND_STEPS)
@@ -61,7 +81,7 @@ impl Suspect {
 #[derive(Debug)]
 pub struct Crashes {
     pub samples: Samples,
-    pub exits: u32,
+    pub warning: String,
     /// The samples are to blame, so all workers get an error.
     pub is_established: bool,
 }
@@ -82,17 +102,13 @@ impl Abort {
     }
 }
 
-pub fn describe_crashes(exits: u32, samples: &Samples) -> String {
-    format!("{exits} workers in a row have exited while they had the samples {:?}. {ADVICE}", samples.ranges())
-}
-
 impl FailingSamples {
     /// What `instep status` says of the suspects that are still not consumed.
     pub fn warnings(&self, job: &JobState) -> Vec<String> {
         let describe = |suspect: &Suspect| {
             let samples = Some(job.cursor.unconsumed(&suspect.samples)).filter(|samples| !samples.is_empty())?;
             if suspect.exits >= EXITS_FOR_A_WARNING {
-                return Some(describe_crashes(suspect.exits, &samples));
+                return Some(suspect.describe_exits(&samples));
             }
             (suspect.steps.len() == LEAST_HOSTS_AND_STEPS)
                 .then(|| format!("workers keep failing in steps with the samples {:?}. {ADVICE}", samples.ranges()))
@@ -110,9 +126,13 @@ impl FailingSamples {
     pub fn handle_exit(&mut self, now: Time, job: &JobState, worker: WorkerId) -> Option<Crashes> {
         let suspect = self.count_failure(now, job, worker)?;
         suspect.exits += 1;
+        let is_one_host = suspect.hosts.len() == 1 && job.membership.hosts.len() > 1;
+        let is_one_worker = suspect.hosts.len() == 1 && suspect.workers == 1 && job.membership.len() > 1;
+        let host = job.membership.host(worker.host).filter(|_| is_one_host || is_one_worker);
+        suspect.sole_source = host.map(|crew| crew.host.name.clone());
         (suspect.exits >= EXITS_FOR_A_WARNING).then(|| Crashes {
             samples: suspect.samples.clone(),
-            exits: suspect.exits,
+            warning: suspect.describe_exits(&suspect.samples),
             is_established: suspect.exits >= EXITS_FOR_AN_ERROR && suspect.is_established(now, job),
         })
     }
@@ -133,6 +153,7 @@ impl FailingSamples {
                 steps,
                 since: now,
                 exits: 0,
+                sole_source: None,
             });
             self.suspects.len() - 1
         });
@@ -202,6 +223,22 @@ mod tests {
         assert_eq!(verdicts, [&[None; 2][..], &[Some(false); 7], &[Some(true)]].concat());
         job.cursor.owed = Samples::default();
         assert!(failing.handle_exit(ms(200_000), &job, workers[0]).is_none(), "the sample was consumed");
+    }
+
+    #[test]
+    fn the_exits_of_one_host_among_several_name_that_host_and_no_samples() {
+        let warning = |ranks: [usize; 3]| {
+            let (mut failing, mut job) = (FailingSamples::default(), record("AAA"));
+            let sample = Samples::from_iter(std::iter::once(0..1));
+            (job.cursor.next, job.cursor.owed, job.assignment.by_rank) = (9, sample.clone(), vec![sample; 3]);
+            let workers = Vec::from_iter(job.membership.workers());
+            for rank in ranks {
+                failing.handle_exit(Time::ZERO, &job, workers[rank]);
+            }
+            failing.warnings(&job).concat()
+        };
+        assert!(warning([1, 1, 1]).contains("devices may be broken") && !warning([1, 1, 1]).contains("samples"));
+        assert!(warning([1, 1, 2]).contains("the samples [0..1]") && !warning([1, 1, 2]).contains("device"));
     }
 
     #[test]

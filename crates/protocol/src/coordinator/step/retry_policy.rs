@@ -2,7 +2,7 @@
 
 use super::aborts::Aborts;
 use super::culprits::Culprits;
-use super::failing_samples::{Crashes, FailingSamples, describe_crashes};
+use super::failing_samples::{Crashes, FailingSamples};
 use crate::coordinator::Context;
 use crate::coordinator::durability::Protection;
 use crate::coordinator::membership::broken_links::BrokenLinks;
@@ -88,8 +88,8 @@ impl RetryPolicy {
                 continue;
             }
             let Some(crashes) = self.failing_samples.handle_exit(cx.now, &cx.job, worker) else { continue };
-            let Crashes { samples, exits, is_established } = crashes;
-            cx.note(format!("warning: {}", describe_crashes(exits, &samples)));
+            let Crashes { samples, warning, is_established } = crashes;
+            cx.note(format!("warning: {warning}"));
             if is_established {
                 blame_samples(cx, samples);
             }
