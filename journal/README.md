@@ -69,6 +69,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The quorum rule for a job without a store](quorum-rule.md)
 - [The real size on two hosts](real-size.md)
 - [`instep recover`, and the seeds that lost a step](recover.md)
+- [Saying why a joiner was refused](refused-joiners.md)
 - [Restarting failed workers](restarts.md)
 - [Only progress holds data](retention.md)
 - [What decides the rounding of `apply`](rounding.md)
@@ -109,6 +110,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A trainer asks its sampler once for each epoch](trainers-samplers.md)
 - [Trainer, Lightning, Accelerate and JAX](trainers.md)
 - [Transfers](transfers.md)
+- [Two builds that can't work together](two-builds.md)
 - [Verifying the store before the last hosts exit](verifying-the-store.md)
 - [Limits that adapt, and their caps](waits-that-feed-themselves.md)
 - [Wake-ups, the last round, and what else a step waits for](wake-ups.md)

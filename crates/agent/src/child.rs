@@ -193,6 +193,17 @@ impl Child {
         self.given_up || self.workers.iter().any(|worker| worker.status.are_arguments_wrong())
     }
 
+    /// What `instep status` says of a child that has failed before it had taken a step, or that the host has given up.
+    pub fn why_refused(&self, verdict: &Verdict) -> Option<String> {
+        let has_joined = self.workers.iter().any(|worker| worker.status.has_taken_a_step()) && !self.given_up;
+        if has_joined || matches!(verdict, Verdict::Done | Verdict::NeverJoined) {
+            return None;
+        }
+        let how = if let Verdict::Failed(how) = verdict { how } else { "was refused by a check" };
+        let error = self.workers.iter().find_map(|worker| worker.status.last_error());
+        Some(error.unwrap_or_else(|| format!("its program {how}")))
+    }
+
     pub fn has_attached(&self) -> bool {
         !self.workers.is_empty()
     }

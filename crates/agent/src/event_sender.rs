@@ -69,6 +69,8 @@ pub enum Event {
     FirstSlot(u32),
     /// A worker that had joined the job has ended, and not for a preemption.
     WorkerEnded,
+    /// A worker could not join, for this reason.
+    RefusedJoiner(String),
     /// The host has had SIGINT. [`crate::launcher::Tiding::Exit`] follows once the leader knows what it must of that.
     Interrupted,
     Notice,

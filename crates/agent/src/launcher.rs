@@ -324,6 +324,9 @@ impl<'a> Children<'a> {
             if may_have_joined && !self.is_leaving && !may_be_preempted {
                 self.event_sender.post(Event::WorkerEnded);
             }
+            if let Some(reason) = child.why_refused(&verdict).filter(|_| !self.is_leaving && !may_be_preempted) {
+                self.event_sender.post(Event::RefusedJoiner(reason));
+            }
             match verdict {
                 Verdict::NeverJoined if !self.joined_slots.contains(&child.slot) => self.fail(&format!(
                     "{worker} has exited without joining this job, so nothing that it trained is averaged or saved. If \

@@ -13,6 +13,7 @@ const EPOCHS: usize = 5;
 const LONGEST_REASON: usize = 72;
 /// A mismatch may list hundreds of ranks. `--json` has all of it.
 const LONGEST_MISMATCH: usize = 280;
+const LONGEST_REFUSAL: usize = 400;
 /// A host that is silent for this long is more than slow to report.
 const SILENT_MS: u64 = 1_000;
 /// Any lost host may cost one snapshot, which is no news.
@@ -91,6 +92,15 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
         let of = if status.mismatches > 1 { format!(" (the last of {})", status.mismatches) } else { String::new() };
         let message = shorten(&last.message, LONGEST_MISMATCH);
         row("mismatch", format!("{:.1} s ago{of}, in {message}", last.ago_ms as f64 / 1e3));
+    }
+    if let [last, others @ ..] = &status.refused[..] {
+        let version = last.program_version.as_ref().map(|it| format!(" with version {it}")).unwrap_or_default();
+        let (ago, reason) = (last.ago_ms / 1_000, shorten(&last.reason, LONGEST_REFUSAL));
+        let others = match others.len() {
+            0 => String::new(),
+            more => format!(" (--json lists {more} more)"),
+        };
+        row("refused", format!("{}{version}, {ago} s ago{others}: {reason}", last.host));
     }
     let most = status.max_workers.map(|most| format!(", at most {most}")).unwrap_or_default();
     let (members, learners) = (count(status.members.len(), "member"), count(status.learners.len(), "learner"));

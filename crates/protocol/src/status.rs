@@ -74,6 +74,8 @@ pub struct Status {
     pub min_workers: u32,
     pub max_workers: Option<u32>,
     pub hosts: Vec<HostStatus>,
+    /// The last hosts whose workers could not join, within an hour and newest first.
+    pub refused: Vec<RefusedJoiner>,
     pub epochs: Vec<EpochNote>,
     /// The members that have left in the last minute.
     pub removals: Vec<Removal>,
@@ -84,6 +86,21 @@ pub struct Status {
     pub scalars: Vec<StepScalars>,
     /// Of the coordinator that answers.
     pub network: NetworkCounts,
+}
+
+/// A host that the job has turned away, or one of whose workers has failed before it had taken a step.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RefusedJoiner {
+    /// Its name.
+    pub host: String,
+    pub program_version: Option<String>,
+    pub reason: String,
+    pub ago_ms: u64,
+}
+
+/// A program's text as one line that a terminal shows as it is.
+pub fn printable(text: &str) -> String {
+    text.replace(char::is_control, " ")
 }
 
 /// The results of one agreed step that are single numbers. In JSON, one that is not finite is `null`.

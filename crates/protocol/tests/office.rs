@@ -17,7 +17,7 @@ fn page(first: u64, items: &[Item]) -> Page {
 fn a_starting_leader_that_reads_its_own_checkpoint_stays_in_office() {
     let mut coordinator = Coordinator::new(Config { address: "a".into(), shared_ledger: true, ..Config::default() });
     let (mut now, host) = (Duration::ZERO, HostInfo::default());
-    coordinator.handle_hello(now, Hello { host: host.clone(), job: None, has_unknown_data: false });
+    coordinator.handle_hello(now, Hello { host: host.clone(), ..Hello::default() });
     coordinator.handle_page(now, Page::default());
     coordinator.handle_appended(now, true);
     let init = Decision::new(1, DecisionKind::Init, false);

@@ -50,6 +50,11 @@ fn note_wrong_apply() {
 }
 
 #[pyfunction]
+fn note_error(text: &[u8]) {
+    instep_worker::status::note_error(&String::from_utf8_lossy(text));
+}
+
+#[pyfunction]
 fn note_loop_left() {
     instep_worker::status::note_loop_left();
 }
@@ -67,6 +72,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(note_wrong_program, module)?)?;
     module.add_function(wrap_pyfunction!(note_wrong_apply, module)?)?;
     module.add_function(wrap_pyfunction!(note_wrong_arguments, module)?)?;
+    module.add_function(wrap_pyfunction!(note_error, module)?)?;
     module.add_function(wrap_pyfunction!(note_loop_left, module)?)?;
     module.add_function(wrap_pyfunction!(flatten::image_of, module)?)?;
     module.add_function(wrap_pyfunction!(heap::group_by_class, module)?)?;

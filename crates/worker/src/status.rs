@@ -5,7 +5,7 @@
 
 use std::io;
 use std::os::fd::{BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -15,6 +15,7 @@ use instep_protocol::local::Ending;
 use crate::shm::Mapping;
 
 const PAGE_BYTES: u64 = 4096;
+const ERROR_BYTES: usize = 1024;
 const ELSEWHERE: u64 = 0;
 const COMPUTING: u64 = 1;
 const AFTER_STEP: u64 = 2;
@@ -57,6 +58,11 @@ struct Fields {
     exit_code: AtomicU64,
     /// In a group, a bit for each process that is in the loop.
     in_loop: AtomicU64,
+    /// The first step that the worker was offered, or zero.
+    first_step: AtomicU64,
+    /// The length of `error`, which the first process to fail claims.
+    error_bytes: AtomicU64,
+    error: [AtomicU8; ERROR_BYTES],
 }
 
 #[derive(Debug)]
@@ -163,6 +169,18 @@ impl StatusPage {
         self.fields().was_preempted.load(SeqCst) != 0
     }
 
+    /// Whether the worker has been offered another step than its first.
+    pub fn has_taken_a_step(&self) -> bool {
+        self.fields().step.load(SeqCst) != self.fields().first_step.load(SeqCst)
+    }
+
+    /// For a process that has ended: what it has given to [`note_error`].
+    pub fn last_error(&self) -> Option<String> {
+        let length = self.fields().error_bytes.load(SeqCst) as usize;
+        let bytes = Vec::from_iter(self.fields().error.iter().take(length).map(|byte| byte.load(SeqCst)));
+        (length > 0).then(|| String::from_utf8_lossy(&bytes).into())
+    }
+
     /// Whether this process of a group is in the loop, where it may be waiting for the others in a collective.
     pub fn is_in_loop(&self, process: u32) -> bool {
         self.fields().in_loop.load(SeqCst) >> process & 1 == 1
@@ -186,6 +204,7 @@ impl StatusPage {
             LoopPhase::Replaying => fields.phase.store(REPLAYING, SeqCst),
             LoopPhase::Computing(step) => {
                 fields.step.store(step.0, SeqCst);
+                fields.first_step.compare_exchange(0, step.0, SeqCst, SeqCst).ok();
                 fields.has_changed_state.store(0, SeqCst);
                 fields.is_program_wrong.store(0, SeqCst);
                 fields.is_apply_wrong.store(0, SeqCst);
@@ -242,6 +261,16 @@ pub fn note_wrong_arguments() {
 /// again, so the job need not remember it, and a mended program just goes on.
 pub fn note_wrong_apply() {
     with_latest(|page| page.fields().is_apply_wrong.store(1, SeqCst));
+}
+
+/// To be called with the error that ends the process, so that `instep status` can say why a joiner was refused.
+pub fn note_error(text: &str) {
+    with_latest(|page| {
+        let Fields { error_bytes, error, .. } = page.fields();
+        if error_bytes.compare_exchange(0, text.len().min(ERROR_BYTES) as u64, SeqCst, SeqCst).is_ok() {
+            error.iter().zip(text.bytes()).for_each(|(place, byte)| place.store(byte, SeqCst));
+        }
+    });
 }
 
 /// To be called when the program breaks out of its loop, so that long work after that is not taken for a hang.

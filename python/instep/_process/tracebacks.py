@@ -1,13 +1,23 @@
-"""Tracebacks that reach a shared stderr whole.
+"""Uncaught errors: their tracebacks reach a shared stderr whole, and their messages reach the host.
 
 Python writes a traceback in many pieces, some of one character. The workers of a host share their stderr and often
 fail at the same moment, so their tracebacks would be mixed until none could be read.
 """
 
+import atexit
 import contextlib
 import io
 import sys
 from types import TracebackType
+
+from .. import _native
+
+
+@atexit.register
+def _tell_the_host() -> None:
+    """`instep status` shows why a joiner has failed. This does nothing in a process that has never joined."""
+    if (error := getattr(sys, "last_value", None)) is not None:
+        _native.note_error(f"{type(error).__name__}: {error}".encode(errors="replace"))
 
 
 def print_whole_from_now_on() -> None:

@@ -27,11 +27,13 @@ pub struct Identity {
     pub is_leader: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Hello {
     pub host: HostInfo,
     /// The job whose data the host has.
     pub job: Option<JobId>,
     /// Its disk has pieces and no readable commit record to say whose they are.
     pub has_unknown_data: bool,
+    /// `--program-version`.
+    pub program_version: Option<String>,
 }

@@ -92,6 +92,8 @@ pub struct Roster {
     pub first_state: Option<FirstState>,
     /// While `JobState::wants_second_opinion` holds: the worker that is nearest to giving one, unless it has answered.
     pub second_opinion: Option<SecondOpinion>,
+    /// Why the last worker failed that had not got beyond its first step, or was given up.
+    pub refusal: Option<String>,
 }
 
 /// How far a worker is on its way to hashing the newest step's result.

@@ -34,6 +34,7 @@ from .amendments import Amendment
 from .buffers import Buffers
 from .extras import Extra, check_same_tensors
 from .references import load_model
+from .schedule_functions import ScheduleFunctions
 from .settings import Settings
 
 _MODEL = "model"
@@ -70,6 +71,7 @@ class State:
         subjects = {path: it for path, it in objects.at_join.items() if _has_settings(path, it, schedulers)}
         stepped = sum(name.startswith("scheduler") for name in schedulers)
         self._settings = Settings(subjects, stepped, local, may_steps_change_groups=runs_own_code)
+        self.schedule_functions = ScheduleFunctions(subjects)
         own = [name for name in schedulers if name in subjects]
         self._adoption = Adoption(
             self._settings, subjects, own, [it for it in own if it.startswith("scheduler")], start_step
@@ -136,6 +138,7 @@ class State:
         adopt_layouts(self._model, state[_MODEL], with_buffers=False)
         load_model(self._model, state[_MODEL], self.objects.at_join)
         self._buffers.adopt()
+        self.schedule_functions.note_load()
 
     def _load_parts(self, state: dict[str, Any]) -> None:
         self._check_names([*state["parts"], *self.objects.owners_in(state["inventory"])])

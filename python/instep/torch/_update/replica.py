@@ -161,6 +161,9 @@ class Training(Trained):
     def _instep_devices(self, arrays: Mapping[str, Array]) -> Mapping[str, torch.device]:
         return self.state.devices.in_snapshot(arrays)
 
+    def _instep_explain_drift(self) -> str | None:
+        return self.state.schedule_functions.explain_drift()
+
     def _instep_ties(self) -> dict[str, Any]:
         return self.state.with_ties()
 

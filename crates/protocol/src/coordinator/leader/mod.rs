@@ -40,6 +40,7 @@ use super::step::timing::Timing;
 use crate::catalogue::Catalogue;
 use crate::clock::ms;
 use crate::message::{Report, ToHost, ToLeader};
+use crate::status::printable;
 use crate::{HostId, Time};
 
 /// Under a plan hosts report nothing, so it is cancelled when a step is held up, for `status` to say by what.
@@ -173,7 +174,13 @@ impl Leader {
                 let is_program_wrong = roster.wrong_program_after == changed_after;
                 let before = peer.roster.as_ref().map(|it| it.join_requests).unwrap_or_default();
                 let requests = roster.join_requests;
+                let is_new = |why: &String| peer.roster.as_ref().is_none_or(|it| it.refusal.as_ref() != Some(why));
+                let refusal = roster.refusal.clone().filter(is_new);
                 peer.take_roster(cx.now, *roster);
+                // An embedded coordinator shares the host's log.
+                if let Some(why) = refusal.filter(|why| cx.remember_refusal(host, why) && !cx.config.embedded) {
+                    cx.note(format!("a worker on {} could not join: {}", cx.fleet.name(host), printable(&why)));
+                }
                 self.joining.handle_requests(cx, host, before, requests);
                 if let Some(attempt) = changed_after {
                     self.changed_state.handle_report(cx, attempt, is_program_wrong);

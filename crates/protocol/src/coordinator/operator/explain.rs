@@ -88,6 +88,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         min_workers: job.limits.min_workers,
         max_workers: Some(job.limits.max_workers).filter(|most| *most != u32::MAX),
         hosts,
+        refused: cx.refusals.recent(cx.now),
         epochs: job.history.iter().cloned().collect(),
         removals: view.removals.recent(cx.now),
         removals_by_cause: view.removals.by_cause.clone(),

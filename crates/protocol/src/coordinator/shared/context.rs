@@ -13,6 +13,7 @@ use super::holds::Holds;
 use super::lone_disk::LoneDisk;
 use super::migration::Migration;
 use super::peer::PeerEntry;
+use super::refusals::Refusals;
 use super::room::Room;
 use super::store_calls::{OnFailure, StoreCalls};
 use super::store_health::StoreHealth;
@@ -56,6 +57,7 @@ pub struct Context {
     /// This term begins no commit record before then.
     pub earliest_record: Time,
     pub fleet: Fleet,
+    pub refusals: Refusals,
     /// Set by any part of the leader that finds that this term can't go on.
     pub restart: Option<Restart>,
     pub out: VecDeque<Action>,
@@ -125,6 +127,7 @@ impl Context {
         for (host, other) in strangers {
             self.note(format!("turned away {} ({}): it holds another job's data", host.name, host.address));
             let why = format!("its directory holds another job's data (job {other}, and this is job {job})");
+            self.remember_refusal(host.id, &why);
             self.send(host.id, ToHost::TurnedAway(why));
             self.fleet.remove(host.id);
         }
@@ -137,10 +140,16 @@ impl Context {
         if self.fleet.get(host).is_some_and(|peer| twin.beaten > peer.connected + LAST_MESSAGES) {
             let why = format!("its directory is a copy of that of {}. Start it with an empty --dir", twin.info().name);
             self.note(format!("turned away {}: {why}", self.fleet.name(host)));
+            self.remember_refusal(host, &why);
             self.send(host, ToHost::TurnedAway(why));
             self.fleet.remove(host);
         }
         false
+    }
+
+    /// Keeps the reason for `instep status`. Returns whether it is news.
+    pub fn remember_refusal(&mut self, host: HostId, reason: &str) -> bool {
+        self.fleet.get(host).is_some_and(|peer| self.refusals.add(self.now, &peer.hello, reason))
     }
 
     /// Tells a host that it must not exit yet, unless it has just been told.
@@ -193,7 +202,7 @@ impl Context {
     /// Connects a host with an empty disk. The test then fills in its heartbeat and its roster.
     pub fn connect(&mut self, host: crate::membership::HostInfo) -> &mut Peer {
         let id = host.id;
-        self.fleet.connect(self.now, crate::message::Hello { host, job: None, has_unknown_data: false });
+        self.fleet.connect(self.now, crate::message::Hello { host, ..Default::default() });
         self.fleet.get_mut(id).expect("it has just connected")
     }
 }

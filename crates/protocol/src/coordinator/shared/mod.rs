@@ -18,6 +18,7 @@ pub mod outside_loops;
 pub mod overload;
 pub mod peer;
 pub mod quorum;
+pub mod refusals;
 pub mod room;
 pub mod start;
 pub mod store_calls;

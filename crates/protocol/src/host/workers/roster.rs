@@ -47,6 +47,12 @@ impl Host {
         self.mended_after = Some(step);
     }
 
+    /// A worker has failed without getting into the job, or the host has given it up.
+    pub fn handle_refused_joiner(&mut self, reason: String) {
+        self.refusal = Some(reason);
+        self.tend_workers();
+    }
+
     /// See `coordinator/integrity/changed_state.rs`.
     fn exempt(&self) -> Option<Exempt> {
         let job = &self.cx.job;
@@ -183,6 +189,7 @@ impl Host {
                 (*serial, worker.introduction.state_bytes, worker.introduction.beginning.clone())
             }),
             stalled,
+            refusal: self.refusal.clone(),
         }
     }
 }
