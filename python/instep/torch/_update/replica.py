@@ -97,6 +97,7 @@ class Training(Trained):
         )
         self.guard = Guard(self._tree, self._innermost, scaler, self.state, declared.names, self.leftovers)
         self.averages = Averages(model, self.parameters, self.optimizers[0], self.state.state_dict)
+        self.checks.add(self.guard, self.averages)
         self._wrap(stepping)
         # A scheduler may hold a wrapper, which that has changed.
         self.guard.remember()
@@ -160,6 +161,9 @@ class Training(Trained):
     def _instep_devices(self, arrays: Mapping[str, Array]) -> Mapping[str, torch.device]:
         return self.state.devices.in_snapshot(arrays)
 
+    def _instep_explain_drift(self) -> str | None:
+        return self.state.schedule_functions.explain_drift()
+
     def _instep_ties(self) -> dict[str, Any]:
         return self.state.with_ties()
 
@@ -179,7 +183,7 @@ class Training(Trained):
         self.buffers.reset()
         self.freezing.begin_step(step.number)
         self.sampling.begin_step(step.number, has_trained=self.has_trained(), adopts=self.state.adopts_in(step))
-        self.leftovers.begin_step(step.number)
+        self.checks.begin_step(step.number)
         return True
 
     def apply(self, update: Update) -> None:
