@@ -581,10 +581,10 @@ fn the_last_hosts_commit_the_agreed_steps_after_their_workers_have_died() {
             job.run_steps(3);
             let writes = job.hold(|request| matches!(request, Request::WritePieces { is_log: true, .. }));
             job.run_until("a step waits for its log", |job| job.ledger().pending.len() > 1 && job.is_holding(writes));
-            for host in 0..hosts {
-                job.give_notice(host);
-                job.kill_worker(host, 0);
-            }
+            // With a notice, a host starts no other worker.
+            (0..hosts).for_each(|host| job.give_notice(host));
+            job.run_for(ms(2));
+            (0..hosts).for_each(|host| job.kill_worker(host, 0));
             job.run_until("no member is left", |job| job.ledger().membership.is_empty());
             // Every host has said goodbye by then.
             job.run_for(ms(300));
