@@ -511,6 +511,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A resumed job went on from a first value that `apply` changes in place](first-value-changed-in-place.md)
 - [A fleet had no store unless it was given one](fleet-without-a-store-by-default.md)
 - [A floating-point sum that fits its type could overflow midway](float-sum-overflows-midway.md)
+- [A flush without a log waits 10 s for a lost hasher](flush-waits-for-a-lost-hasher.md)
 - [A fork in the old job's folder overwrote and deleted its checkpoints](fork-in-the-old-jobs-folder.md)
 - [A fork was written into another job's folder](fork-into-the-other-kind-of-place.md)
 - [A full store that was down for a few seconds was given up](full-store-and-a-short-outage.md)

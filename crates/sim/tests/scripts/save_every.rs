@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use instep_protocol::Step;
 use instep_protocol::coordinator::SaveMode;
+use instep_protocol::job_state::{Body, Item};
 use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Awaited, DecisionKind, ToLeader};
@@ -418,4 +419,24 @@ fn a_change_of_the_store_costs_no_step() {
             assert_eq!(job.ledger().has_unlogged_steps(), gets_store);
         });
     }
+}
+
+#[test]
+fn a_flush_succeeds_soon_although_a_host_is_lost_before_it_has_hashed_its_share() {
+    Setup { hosts: 4, ..setup() }.play(|job| {
+        run_into_an_interval(job);
+        job.run_into_next_step();
+        job.make_flush(0, 0);
+        let agreement = job.intercept("a step's entry", |request| {
+            matches!(request, Request::Append { item: Item::Entry(it), .. } if matches!(it.body, Body::Agree { .. }))
+        });
+        let hashes = job.hold(|request| matches!(request, Request::ToCoordinator { host: 3, .. }));
+        job.release(agreement);
+        job.run_until("a snapshot is ordered", |job| job.status().snapshotting);
+        job.kill_host(3);
+        job.discard(hashes);
+        job.expect_within(secs(6), "the flush ends", |job| job.count("flushes") + job.count("flushes that failed") > 0);
+        assert_eq!(job.count("flushes that failed"), 0);
+        expect_further_commits(job);
+    });
 }

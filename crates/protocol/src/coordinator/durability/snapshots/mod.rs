@@ -470,6 +470,11 @@ impl Snapshots {
                  the others' loops may have changed it since"
                 .into(),
             Err(Failure::Unsettled) => "only the next step can prove it, and that step has not ended".into(),
+            Err(Failure::NeedsWholeHashes) => {
+                self.must_find_drift = true;
+                "the members that were to hash part of that step's result were lost, so the others now hash all of it"
+                    .into()
+            }
             Err(Failure::Unanswered) => {
                 self.unanswered += 1;
                 format!("workers have not copied or hashed the state in {} s", patience.as_secs())

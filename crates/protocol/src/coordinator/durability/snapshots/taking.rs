@@ -39,6 +39,8 @@ pub enum Failure {
     MayBeBorrowed,
     /// The workers' hashes don't settle what the result is, and the next step, which would, has not come.
     Unsettled,
+    /// Their shares don't settle it, and the next step may be waiting for this snapshot. Hashes of the whole state would.
+    NeedsWholeHashes,
     /// Workers have not copied or hashed the state, and have given no sign of doing so.
     Unanswered,
     Other(String),
@@ -403,6 +405,13 @@ impl Taking {
                     && let Some(finding) = self.proof.disagreement(record) =>
             {
                 Err(Failure::Drifted(finding))
+            }
+            Verdict::Unsettled
+                if newest.is_held_back && step == record.agreed && self.proof.comparison == Comparison::Shares =>
+            {
+                let waited = cx.since(*self.unprovable_since.get_or_insert(cx.now));
+                let is_step_overdue = waited >= EARLIER_HASH_ARRIVES + 2 * ms(record.typical_ms.into());
+                if is_step_overdue { Err(Failure::NeedsWholeHashes) } else { Ok(None) }
             }
             Verdict::Unsettled if newest.comparison == Comparison::Shares => Ok(None),
             Verdict::Unsettled => Err(Failure::Other("the workers gave no common hash of the state".into())),
