@@ -1,5 +1,6 @@
 """A result is write-protected in place of being hashed at once. A program that writes to it must not notice."""
 
+import mmap
 import os
 import sys
 
@@ -61,3 +62,25 @@ def test_a_loop_may_borrow_a_state_that_is_watched(cluster, way):
     assert [each.is_confirmed for each in cluster.events("flushed")] == [True] * 4
     assert [each.is_right for each in cluster.events("ended")] == [True] * 4
     assert all(each.was_protected for each in cluster.events("ended")) or not may_protect()
+
+
+def discard_a_page():
+    memory = mmap.mmap(-1, 4 * ELEMENTS, mmap.MAP_PRIVATE)
+    state = {"w": np.frombuffer(memory, np.float32)}
+
+    def apply(update):
+        state["w"] += 1
+
+    with instep.join(state, apply, batch=1) as job:
+        log("joined")
+        for step in job.steps(until=12):
+            if step.advance() and step.number == 3:
+                memory.madvise(mmap.MADV_DONTNEED, 2 * ELEMENTS, mmap.PAGESIZE)
+    log("ended")
+
+
+def test_workers_that_discard_a_page_of_the_state_are_not_restarted_without_that_change(cluster):
+    cluster.coordinator(min_workers=4, patience=600, store=cluster.store())
+    hosts = [cluster.host(discard_a_page, restarts=3) for _ in range(4)]
+    assert [host.wait() for host in hosts] == [3] * 4
+    assert len(cluster.events("joined")) == 4 and not cluster.events("ended")
