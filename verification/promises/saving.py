@@ -245,6 +245,13 @@ def plan():
     without_a_log = dict(store="s3", own_flags=notices, takes=[paths.WITHOUT_A_LOG])
     short[blackouts_without_a_log] = dict(without_a_log, hosts=3, flags="--save-every 4")
     campaigns["without_a_log"] = dict(without_a_log, hosts=5, each=2, standbys=True, flags="--save-every 2"), 0.4
+    groups = [f"--processes {processes} {notices[0]}" for processes in (2, 1, 3, 2)]
+    kept = dict(hosts=4, standbys=True, store="s3", own_flags=groups, dealing={"batch": 6}, keeps=(40, 500))
+    # Each host has a lone member, whose tensors are sent from its arena, and the state is large enough to be watched.
+    kept |= dict(size=1_500_000, sent=600_000, compute=0.05)
+    campaigns["kept_groups"] = dict(kept, takes=[paths.KEPT]), 0.4
+    unlogged = dict(kept, flags="--save-every 2", takes=[paths.KEPT, paths.WITHOUT_A_LOG])
+    campaigns["kept_groups_without_a_log"] = unlogged, 0.4
     tight, variants = dict(hosts=3, each=2, size=3_000_000, sent=1_000_000, compute=0.1, own_flags=["--memory 85MB"]), {}
     patient = dict(without_a_log, hosts=4, flags=f"{PATIENT} --save-every 5")
     variants["notice_to_all_without_a_log"] = dict(patient), paths.notice_to_all
