@@ -257,7 +257,7 @@ mod tests {
     fn each_row_of_the_table() {
         use Host::*;
         let states = [Sound, Silent, SilentMember, Restarted, RestartedWithCopies, Failing, Noticed, SaidGoodbye];
-        let rows: [(Counting, &[Host]); 12] = [
+        let rows: [(Counting, &[Host]); 13] = [
             (Counting::Connected, &[]),
             (Counting::Departing, &[Sound, Silent, SilentMember, Restarted, RestartedWithCopies, Failing]),
             (Counting::Members, &[Silent, SilentMember, Restarted, RestartedWithCopies, Failing, Noticed, SaidGoodbye]),
