@@ -53,8 +53,20 @@ use it. It also counts bytes that are not pinned, waits and allocated memory. Tr
 
 Each of five planted mistakes fails a test: leaving out the copying stream's wait, the wait before a clone is freed, the wait for a preview, `record_stream`, or the forgetting of an aborted attempt's previews.
 
+## On a real GPU
+Every check of results passed at the first try on an H200, in a virtual machine of 16 cores whose bus carried 55 GB/s each way. The aims are 1.10 times a step of 0.34 s, and 1.5 times one of 0.16 s. `step_ratio.py --profile` prints a step's timeline.
+
+| run of 5bb1e376, with `--profile` | mean | median | slowest | the backward pass, ms | the rest until the next forward pass, ms |
+| --- | --- | --- | --- | --- | --- |
+| plain PyTorch, 0.34 s | | | | 218 | 15.5 |
+| the machine's first | 2.11 | 1.62 | 6.9 | 325 | 121 |
+| the same job at 0.16 s | 3.95 | 3.36 | 20.5 | 379 for 101 | 113 |
+| three minutes later, at 0.34 s | 1.26 | 1.18 | 1.8 | 235 | 64 |
+
+The two runs had the same code. In the first, even plain Python took twice as long, such as 2.3 ms for `Guard.check` in place of 1.0, and its slowest steps were those in which the heap grew. That machine gets each page from its hypervisor at the first touch, which is the likely cause, and is not proved.
+In the second, calm steps took 388 to 398 ms, and those beside a snapshot's drain up to 616.
+
 ## What is left
-**No GPU was to be had for the finished code, so its speed is not measured.** The aims are 1.10 times a step of 0.34 s, and 1.5 times one of 0.16 s. `step_ratio.py --profile` prints a step's timeline.
 
 **Between two passes** the prototype had 76 ms, and plain PyTorch has 16. By arithmetic from its profile, these remain.
 

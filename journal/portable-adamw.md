@@ -45,7 +45,16 @@ Only the last was built. Each square is rounded to at most 2^-63 of the largest,
 | the same, with the table of addresses built in Python | 1.56 | 1.27 |
 
 The clip is slower because its norm takes twelve vector operations for four elements, which is 0.5 ns for each.
-On a GPU, one launch covers all tensors of a group. Each block finds its tensor by a binary search, and only whole, aligned blocks use wide loads. That has not run on a real one.
+On a GPU, one launch covers all tensors of a group. Each block finds its tensor by a binary search, and only whole, aligned blocks use wide loads.
+
+On an H200 with PyTorch 2.11, the kernels and the plain operations had the CPU's bits in f32, bf16 and f16, and a job that was killed twice went from the GPU to the CPU and back with a plain loop's bits.
+
+| ms, against the stock one's | step | clip | norm |
+| --- | --- | --- | --- |
+| 1.3B in 388 tensors, f32 | 10.10 against 11.45 | 6.98 against 5.09 | 4.14 against 1.99 |
+| the same in bf16 | 6.20 against 7.72 | 6.06 against 3.61 | 4.03 against 1.60 |
+| 82M in 388, f32 | 1.58 against 1.58 | 1.05 against 1.50 | 0.62 against 0.95 |
+| 0.2M in 20, f32 | 0.35 against 0.15 | 0.38 against 0.25 | 0.19 against 0.13 |
 With four threads the machine was too busy for a figure: PyTorch's own step varied 17-fold.
 
 ## What is left

@@ -68,7 +68,7 @@ On the simulated device, each process of two moves at most 0.55 of a 64 MiB grad
 A profile of 400 sharded parameters under AdamW showed the description of the `DTensor`s as the largest cost, at 2,520 calls of Python in a step. The native walk now keeps each for as long as the tensor has the same `_spec`. `detach` and `empty_like` took 57 µs each on a `DTensor`, and `from_local` 112 µs, so the step calls none of them. These figures are from a busy machine.
 
 ## What is left
-- No GPU has run any of this. `tests/gpu/sharded.py` is ready for one, with one process on NCCL and two on Gloo. Only PyTorch 2.16 has run it, and `_groups/fsdp.py` reads private attributes.
+- The five cases of `tests/gpu/sharded.py` passed on one H200 with PyTorch 2.11, with one process on NCCL and two on Gloo. Besides that, only PyTorch 2.16 has run it, and `_groups/fsdp.py` reads private attributes.
 - A block of the state with several owners crosses the bus whenever the whole state is hashed. That is up to 256 KiB for each cut array and process: by arithmetic about a quarter of a process's gradients for a 1.3B model at K = 8, and a twentieth for an 8B one. XXH3's sums for each KiB are independent, so a device could send 64 bytes in place of each.
 - A snapshot of a sharded state is fetched at a meeting, and is not frozen on the device.
 - A sharded job can't gain a sharded part of `extra_state`, and an unsharded job's snapshot can't be loaded into shards. The second needs only a rule for which moments are cut.
