@@ -62,7 +62,10 @@ LEARNERS = [
     ),
     scripted(
         "repair-awaits-the-next-step",
-        [Edit(TAKING, "if newest.is_held_back", "if false && newest.is_held_back")],
+        [
+            Edit(TAKING, "if newest.is_held_back", "if false && newest.is_held_back"),
+            Edit(TAKING, "if is_step_overdue", "if false && is_step_overdue"),
+        ],
         "a_repair_finds_a_drifted_member_that_waits_for_the_commit_and_so_takes_no_further_step",
     ),
     scripted(

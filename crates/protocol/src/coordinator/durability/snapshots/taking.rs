@@ -407,7 +407,7 @@ impl Taking {
                 Err(Failure::Drifted(finding))
             }
             Verdict::Unsettled
-                if newest.is_held_back && step == record.agreed && self.proof.comparison == Comparison::Shares =>
+                if self.proof.comparison == Comparison::Shares && newest.is_held_back && step == record.agreed =>
             {
                 let waited = cx.since(*self.unprovable_since.get_or_insert(cx.now));
                 let is_step_overdue = waited >= EARLIER_HASH_ARRIVES + 2 * ms(record.typical_ms.into());
