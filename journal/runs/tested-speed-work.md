@@ -19,6 +19,7 @@ An independent review, which wrote none of 993e3f0c..5bb1e376, read parts of it 
 | Eight tensors of five types, in two zones, from lone members, a pair and a group. The set and order varied, so plans were left. Loops overwrote what they had submitted, waited, aborted, and had weights from 0 with NaN to 1e9. `apply` checked every element. | 357 steps, 22 faults | No element was wrong. |
 | Thirteen loops of four members that change, move, replace or discard part of a large state, or fork, with kept steps | | Every kept step that was exported was right. One way of discarding had the fault above. |
 | The differential test's groups, seed 881203, changed to have a store and `--save-every` of 0.3 or 1,000 s | 77 cases | All were the same as without instep. |
+| Four short jobs of the promises, seed 72, changed to have groups and kept steps: relays to the leader and blackouts, both under `--save-every`, and two losses of the store, with a log | 1,849 steps, 18 faults | No step was lost. The judge objected once to D108: `status` left a kept step out, with a warning, until the hosts had put it back in the new store 0.2 s later. |
 | Sweeps with `save-every`, alone or with `kept`, `planned`, `ending` or `wide`, under [the stricter oracle](../readings/unlogged-steps.md). They draw relays and the shortened takeover too. | 5,700 seeds | One had the stall above. |
 | Sweeps with `planned,kept,delegates`, `disk-snapshots,ending` and `reckless` | 2,100 seeds | None failed. |
 
@@ -30,6 +31,7 @@ The scripts of the second to sixth rows were written for this review and are not
 - **Summing ahead, and rounded partial sums.** Members that disagree on the rounding have other signatures, and so get a mismatch.
 
 ## Not tried
-- Relays to the leader with real processes and groups, and the loss of the log's one cached copy beside a damaged store, except as the sweeps draw them.
+- The loss of the log's one cached copy beside a damaged store, except as the sweeps draw it.
+- The promises' job for early release, under `--save-every`. It holds its loops in their own code until their steps are committed, which that flag doesn't allow.
 - Two sweeps of `save-every`, with `long-faults` and with `delegates`, were ended before their results.
 - A thread that writes to the state while its worker waits for a verdict. The watch is lifted then, and no hash was taken at that time before it either.
