@@ -187,6 +187,7 @@ def test_nor_from_that_of_one_that_an_operator_has_stopped(cluster, has_store):
     cluster.finish(first)
     leader.kill()
     leader.start()
+    cluster.operate("resume")
     assert is_refused(cluster.host(train, 1, {"rate": 1}, dir=first.dir))
 
 

@@ -310,8 +310,10 @@ def test_stop_ends_every_worker_at_one_step_with_a_final_snapshot(cluster):
     assert "the job was stopped" in operate(cluster, "status")
 
     cluster.coordinators[0].kill()
-    for process in [*cluster.coordinators, *hosts]:
-        process.start()
+    cluster.coordinators[0].start()
+    cluster.operate("resume")
+    for host in hosts:
+        host.start()
     cluster.wait_committed(status["committed"] + 3)
 
 

@@ -169,6 +169,7 @@ class Job(disasters.Job):
         self.await_exit(fleet.hosts)
         self.expect_outcomes(fleet.hosts, began, {"stopped"})
         self.export_the_end(self.newest("receipt"))
+        fleet.operate("resume")
         self.kill(fleet.machines)
         self.start(fleet.machines)
 

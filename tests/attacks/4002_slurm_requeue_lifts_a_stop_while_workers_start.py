@@ -45,7 +45,7 @@ def scenario(lab):
     stopped_at = lab.status()["committed"]
     if CONTROL:
         (lab.folder / "loaded").touch()
-        need(lambda: any((lab.folder / "run").glob("stopped-*")), "the script to note the stop")
+        need(lambda: lab.notes("ends"), "the loops to end")
     time.sleep(15)  # The script looks every 2 s.
     batch.terminate()
     kill(batch)

@@ -211,7 +211,7 @@ def only_state_is_ahead(job, ledger):
 
 
 def late_write_after_a_stop(job):
-    """A stopped job is started again. The old leader's last write reaches etcd after the new ones have first read it."""
+    """A stopped job is resumed. The old leader's last write reaches etcd after the new ones have first read it."""
     job.begin()
     for _ in range(5):
         job.expect("D55", job.insist("stop"), "instep stop fails, with no fault", fatal=True)
@@ -221,9 +221,10 @@ def late_write_after_a_stop(job):
         time.sleep(job.chance.uniform(0.4, 0.7))
         with job.killed(job.coordinators) as text:
             since = now()
-        start(job.hosts)
         time.sleep(2)
         shell(f"{leader.enter} tc qdisc del dev eth0 root")
+        job.expect("D55", job.insist("resume"), "instep resume fails, with no fault", fatal=True)
+        start(job.hosts)
         until(lambda since=since: job.newest("receipt", since) or job.newest("done", since), PATIENCE_S)
         job.expect("D55 D83", job.newest("receipt", since), f"the job stays stopped after {text}", fatal=True)
         job.is_whole("D55", text)
