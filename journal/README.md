@@ -43,6 +43,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Herds: many hosts that need the state at once](herds.md)
 - [Histories that no design can tell apart](indistinguishable-histories.md)
 - [Joiners from the members' memory](joiners-from-memory.md)
+- [Keeping a step on request](keep-on-request.md)
 - [No worker drops what may be the only copy](keeping-the-only-copy.md)
 - [Keeping exactly every Nth step](kept-steps.md)
 - [Lanes: the all-reduce of large steps](lanes.md)
@@ -88,6 +89,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Proving a snapshot, and saving one while hosts are lost](snapshot-proof.md)
 - [A standing plan of rounds](standing-plan.md)
 - [Checking a replay against a hash of the whole state](state-hash.md)
+- [Only a command lifts a stop](stop-and-resume.md)
 - [Changing the store](store-change.md)
 - [The store: its layout, conditional puts, and listings](store.md)
 - [Exporting in bounded memory](streaming-export.md)

@@ -28,7 +28,8 @@ WRITERS = {
     "last_fence": "recovery",
     "has_seen_job_led": "election",
     "has_lost_track": "election",
-    "has_seen_stop": "membership",
+    "was_asked_to_stop": "membership",
+    "steps_to_keep": "durability",
 }
 # Any part returns its decisions through these.
 OUTPUTS = {"out", "restart"}

@@ -27,17 +27,9 @@ scratch_of_job=${TMPDIR:-/tmp}/instep-$SLURM_JOB_ID
 scratch=$scratch_of_job/${SLURM_RESTART_COUNT:-0}
 preempted=75
 notice_mark=$run/notice-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
-stop_mark=$run/stopped-$SLURM_JOB_ID
 # The nodes that were last seen in the unfinished job, and the prefix of the marks of those whose programs have ended well.
 last_nodes=$run/nodes-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}
 success_mark=$last_nodes.done
-
-# A new coordinator would lift the stop.
-if [[ -e $stop_mark ]] && ((${SLURM_RESTART_COUNT:-0} > 0)); then
-    rm "$stop_mark"
-    echo "the job was stopped before Slurm requeued it. Submit it again to go on" >&2
-    exit 0
-fi
 
 mkdir -p "$run"
 [[ -s $run/token ]] || (umask 077 && head -c 32 /dev/urandom | base64 >"$run/token")
@@ -95,27 +87,48 @@ trap 'stop_timer; stop_coordinator' EXIT
 
 # A first start fails soon if the store is wrong. A requeued job waits for its store, as it would while training.
 init_timeout=$((${SLURM_RESTART_COUNT:-0} > 0 ? 365 * 86400 : 60))
-# It runs in the background, since a command in the foreground delays the traps.
-instep init --if-missing --timeout $init_timeout --join "$coordinator" --token-file "$run/token" &
-init_pid=$!
-while kill -0 $init_pid 2>/dev/null; do
-    if [[ -n ${is_out_of_time:-}${is_ended_by_slurm:-} ]] || ! kill -0 $coordinator_pid 2>/dev/null; then
-        kill $init_pid 2>/dev/null || true
-    fi
-    sleep 0.1 || true
-done
-if ! wait $init_pid; then
-    [[ -n ${is_out_of_time:-}${is_ended_by_slurm:-} ]] || exit 1
+# Gives the coordinator a command. It runs in the background, since a command in the foreground delays the traps.
+operate() {
+    instep "$@" --join "$coordinator" --token-file "$run/token" &
+    local pid=$!
+    while kill -0 $pid 2>/dev/null; do
+        if [[ -n ${is_out_of_time:-}${is_ended_by_slurm:-} ]] || ! kill -0 $coordinator_pid 2>/dev/null; then
+            kill $pid 2>/dev/null || true
+        fi
+        sleep 0.1 || true
+    done
+    wait $pid
+}
+exit_if_interrupted() {
+    [[ -n ${is_out_of_time:-}${is_ended_by_slurm:-} ]] || return 0
     [[ -n ${is_ended_by_slurm:-} ]] || scontrol requeue "$SLURM_JOB_ID"
     exit $preempted
+}
+if ! operate init --if-missing --timeout $init_timeout; then
+    exit_if_interrupted
+    exit 1
 fi
 
-# Slurm may requeue the job at any moment, and ends the coordinator then. So a stop is noted beforehand.
+# The store remembers a stop. Submitting the job lifts it, and a requeue doesn't. A leader that doesn't answer in a minute
+# may need the hosts' disks, so they are started all the same.
+if ((${SLURM_RESTART_COUNT:-0} == 0)); then
+    operate resume --timeout 60 >/dev/null || true
+else
+    for _ in {1..300}; do
+        job_is recovering || break
+        exit_if_interrupted
+        sleep 0.2 || true
+    done
+    if job_is stopped; then
+        echo "the job was stopped before Slurm requeued it. Submit it again to go on" >&2
+        exit 0
+    fi
+fi
+exit_if_interrupted
+
 {
     while sleep 2 && kill -0 $coordinator_pid; do
-        status=$(job_status)
-        job_is stopped "$status" && exec touch "$stop_mark"
-        note_nodes "$status" || true
+        note_nodes "$(job_status)" || true
     done
 } &>/dev/null &
 watcher_pid=$!
@@ -147,7 +160,7 @@ if [[ -e $notice_mark ]] || ((${is_out_of_time:-0} && code > preempted)); then
     code=$preempted
 fi
 
-# A host that left on a notice earlier hides that the others were stopped, and a requeue would lift the stop.
+# A host that left on a notice earlier hides that the others were stopped.
 if ((code == preempted)) && job_is stopped; then
     code=0
 fi
@@ -163,7 +176,6 @@ if grep -qx "$watcher_pid" <<<"$(jobs -pr)"; then
 fi
 wait $watcher_pid || true
 rm -f "$last_nodes" "$last_nodes".*
-[[ -n ${is_ended_by_slurm:-} ]] || rm -f "$stop_mark"
 
 # The disks could repair an incomplete store, so they are kept unless it is whole. Slurm starts no step after SIGTERM.
 if [[ -z ${is_ended_by_slurm:-} ]] && job_is stored; then

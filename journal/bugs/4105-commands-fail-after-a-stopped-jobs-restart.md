@@ -1,6 +1,6 @@
 # Commands fail after a stopped job's restart
 
-Status: open.
+Status: fixed.
 
 **Found by** an independent review of the fix of [4008](4008-restarts-of-the-leader-lift-a-stop.md), which caused it.
 
@@ -12,4 +12,4 @@ Status: open.
 
 **Test.** Scenario 4105 in tests/attacks.
 
-**Cost.** A command fails later if no standby can take over, as while etcd is down. The 10.6 s remain, so a worker with a shorter `timeout` still gets `Unreachable`.
+**Cost.** A command fails later if no standby can take over, as while etcd is down. The 10.6 s went when [only a command came to lift a stop](../stop-and-resume.md).

@@ -18,7 +18,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A store that loses its data folder stops the job](3802-store-loses-its-data-folder.md)
 - [A mode that Lightning's `on_train_start` sets is refused](3905-train-mode-from-a-first-hook-is-refused.md)
 - [A notice left a stale last.ckpt](3906-notice-leaves-a-stale-last-checkpoint.md)
-- [Commands fail after a stopped job's restart](4105-commands-fail-after-a-stopped-jobs-restart.md)
 - [A stopped job needs disks that it has let go](4107-stopped-job-needs-disks-that-were-let-go.md)
 - [A tuple in place of an equal list broke the log](4123-tuple-for-a-list-breaks-the-log.md)
 - [A skipped step left NaN in extra state](4124-skipped-step-leaves-nan-in-extra-state.md)
@@ -27,7 +26,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An iterator in a module with extra state crashed a step](4131-iterator-in-a-module-with-extra-state-crashes.md)
 - [A permuted tensor in extra state broke the log](4132-permuted-extra-state-breaks-the-log.md)
 - [A finished move is never reported](4201-finished-move-is-never-reported.md)
-- [A stall of etcd beside a waiting leader lifts a stop](4203-etcd-stall-beside-a-waiting-leader-lifts-a-stop.md)
 - [A wrapped training step refuses a callback](4225-wrapped-training-step-refuses-a-callback.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
@@ -36,7 +34,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
 - [A joiner can stay out while the store is short of room](joiner-stays-out-at-the-real-size.md)
 - [A step that is due to be kept is missed](kept-step-is-missed.md)
-- [A stopped job stayed stopped when it was started again](late-pulse-keeps-a-stop.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
@@ -426,6 +423,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A recovered fork forgets inherited skips](4102-recovered-fork-forgets-inherited-skips.md)
 - [A repeated fork vouches for a job that began again](4103-repeated-fork-vouches-for-a-job-that-began-again.md)
 - [A stopped new job was called finished](4104-stopped-new-job-is-called-finished.md)
+- [Commands fail after a stopped job's restart](4105-commands-fail-after-a-stopped-jobs-restart.md)
 - [A standby beside a waiting leader lifted a stop](4106-standby-beside-a-waiting-leader-lifts-a-stop.md)
 - [A snapshot with a transposed tensor in extra state could not be loaded](4121-transposed-extra-state-cannot-be-loaded.md)
 - [A slice in extra state locked a job of 0.2.0 out](4122-slice-in-extra-state-locks-an-old-job-out.md)
@@ -440,6 +438,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An endless sampler is drawn to its end](4151-endless-sampler-is-drawn-to-its-end.md)
 - [Slurm's script hangs at a signal](4190-slurm-script-hangs-at-a-signal.md)
 - [A sound fork is refused after a lost store](4202-sound-fork-is-refused-after-a-lost-store.md)
+- [A stall of etcd beside a waiting leader lifts a stop](4203-etcd-stall-beside-a-waiting-leader-lifts-a-stop.md)
 - [A fork's subfolder turned a link into a file](4227-forks-subfolder-turns-a-link-into-a-file.md)
 - [An upgrade changed the items of a long sampler](4228-upgrade-changes-the-items-of-a-long-sampler.md)
 - [A compiled optimizer leaves committed steps that can't be replayed](5202-compiled-optimizer-cannot-be-replayed.md)
@@ -563,6 +562,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [After a job's end, a damaged snapshot and a lost log were not repaired in the store](last-snapshot-damaged-by-the-store.md)
 - [Hosts exited with 0 although the store had lost the last snapshot](last-snapshot-lost-by-the-store.md)
 - [A member that hashed a result in the others' place was removed as late](late-for-hashing-in-the-others-place.md)
+- [A stopped job stayed stopped when it was started again](late-pulse-keeps-a-stop.md)
 - [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
 - [The leader changed whenever all hosts were lost, and a second standby deposed the first](leader-changes-when-all-hosts-are-lost.md)
 - [The least `--disk` that is accepted fills up](least-disk-holds-two-old-snapshots.md)

@@ -70,6 +70,10 @@ enum Command {
     Evict(operate::Evict),
     /// End the job at the next step boundary, with a final snapshot.
     Stop(operate::Steering),
+    /// Lift a stop, so that the job goes on when its hosts are started.
+    Resume(operate::Steering),
+    /// Keep the next step, and print its number once it can be exported.
+    Keep(operate::Steering),
     /// Say what it would cost to go on with the data that is left, or with --accept-data-loss do so.
     Recover(decide::Recover),
     /// Move the job to another store, or to none.
@@ -109,6 +113,8 @@ fn execute(command: Command) -> anyhow::Result<ExitCode> {
         Command::Resize(args) => operate::resize(args),
         Command::Evict(args) => operate::evict(args),
         Command::Stop(args) => operate::stop(args),
+        Command::Resume(args) => operate::resume(args),
+        Command::Keep(args) => operate::keep(args),
         Command::Init(args) => decide::init(args),
         Command::Recover(args) => decide::recover(args),
         Command::Store(args) => decide::change_store(args),

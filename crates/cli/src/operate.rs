@@ -1,4 +1,4 @@
-//! An operator's commands: `status`, `timeline`, `resize`, `evict` and `stop`.
+//! An operator's commands: `status`, `timeline`, `resize`, `evict`, `stop`, `resume` and `keep`.
 
 use std::cell::OnceCell;
 use std::io::{self, Write};
@@ -89,6 +89,11 @@ impl Target {
         self.has_exited() && self.last_record().is_some_and(is_saved)
     }
 
+    /// That step, if the job on this machine has kept it before it exited.
+    fn step_at_rest(&self, step: Option<Step>) -> Option<Step> {
+        Some(self.last_record()?.kept.of_step(step?)?.step)
+    }
+
     /// Whether the job is one on this machine, and is not running.
     pub fn has_exited(&self) -> bool {
         self.dir.is_some() && self.coordinators().is_err()
@@ -121,7 +126,7 @@ pub fn why_no_leader(error: anyhow::Error) -> anyhow::Result<String> {
 pub struct Steering {
     #[command(flatten)]
     target: Target,
-    /// Give up if it isn't done by then [default: 60, and 600 for the final snapshot of `stop`].
+    /// Give up if it isn't done by then [default: 60, and 600 for the snapshot of `stop` or `keep`].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u64>,
 }
@@ -141,7 +146,7 @@ impl Steering {
                 }
                 Ok(answer) => break answer,
                 Err(error) if awaits_leader && matches!(error.downcast_ref(), Some(Error::NoLeader(_))) => error,
-                // A standby may wait for many seconds before it takes over, as when that would lift a stop.
+                // A standby may wait for many seconds before it takes over, as on a starved machine.
                 Err(error) if self.target.expects_leader(client, &error) => error,
                 Err(error) => return Err(error),
             };
@@ -162,8 +167,11 @@ impl Steering {
                 Err(error) => return Err(error),
             }
         }
-        let Answer::Met(demand) = answer else { bail!("the leader's answer makes no sense") };
-        println!("{}", demand.change);
+        match answer {
+            Answer::Met(demand) => println!("{}", demand.change),
+            Answer::Done(outcome) => println!("{outcome}"),
+            _ => bail!("the leader's answer makes no sense"),
+        }
         Ok(ExitCode::SUCCESS)
     }
 
@@ -303,4 +311,49 @@ pub fn stop(steering: Steering) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     steering.await_final_snapshot(&client, began)
+}
+
+pub fn resume(steering: Steering) -> anyhow::Result<ExitCode> {
+    let target = &steering.target;
+    if target.has_exited() && target.last_record().is_some() {
+        println!("a job on one machine goes on when its `instep run` is given again");
+        return Ok(ExitCode::SUCCESS);
+    }
+    steering.propose(&Client::new(target.security()?), Command::Resume)
+}
+
+/// Prints the number of the step that is kept, and nothing else, for a script to export.
+pub fn keep(Steering { target, timeout }: Steering) -> anyhow::Result<ExitCode> {
+    let (client, began) = (Client::new(target.security()?), Instant::now());
+    let (mut chosen, mut answered) = (None, None::<Instant>);
+    let step = loop {
+        let reason = match target.ask(&client, Command::Keep(chosen)) {
+            Ok(Answer::Kept(step)) => break step,
+            Ok(Answer::Keeping(step)) => {
+                (chosen, answered) = (Some(step), Some(Instant::now()));
+                format!("the snapshot of step {step}")
+            }
+            Ok(Answer::Waiting(reason)) => {
+                answered = Some(Instant::now());
+                reason
+            }
+            Ok(_) => bail!("the leader's answer makes no sense"),
+            Err(error) if target.has_exited() => break target.step_at_rest(chosen).ok_or(error)?,
+            // Without `--timeout`, a wrong address is reported within seconds.
+            Err(error) if answered.is_none() && timeout.is_none() && !target.expects_leader(&client, &error) => {
+                return Err(error);
+            }
+            Err(error) => format!("a leader ({})", why_no_leader(error)?),
+        };
+        let is_leaderless = timeout.is_none() && answered.unwrap_or(began).elapsed().as_secs() >= DEFAULT_TIMEOUT_S;
+        if is_leaderless || began.elapsed().as_secs() >= timeout.unwrap_or(DEFAULT_SNAPSHOT_TIMEOUT_S) {
+            bail!(
+                "no step is known to be kept, and one may yet be: gave up waiting for {reason}\n\
+                 hint: `instep status` says what the job waits for, and lists the kept steps"
+            );
+        }
+        sleep(RETRY_PAUSE);
+    };
+    println!("{step}");
+    Ok(ExitCode::SUCCESS)
 }

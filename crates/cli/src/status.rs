@@ -60,6 +60,9 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
         if status.data_lost { "MISSING" } else { "waiting for" },
         status.waiting_for.as_deref().unwrap_or(nothing).into(),
     );
+    if status.stopped {
+        row("hint", "to go on, run `instep resume`, and then start the hosts".into());
+    }
     if status.data_lost {
         row("hint", "bring it back, or run `instep recover`, which says what going on without it would lose".into());
     }

@@ -18,6 +18,7 @@ use crate::lost_copy::LostCopy;
 use crate::non_finite::NonFiniteHistory;
 use crate::piece::{Location, ObjectName, Owner, Replicas};
 use crate::saved::{AgreedStep, Manifest, Segment};
+use crate::stops::StopCount;
 use crate::{AttemptId, DiskId, Epoch, Generation, JobId, Step, Term, encode};
 
 /// The disks that remember a commit record.
@@ -92,6 +93,9 @@ pub struct CommitRecord {
     /// The stores that the job has left without a closing record. Another run's store looks like one of those, but for its name.
     #[serde(default)]
     pub given_up_stores: BTreeSet<String>,
+    /// With a store, a copy of [`crate::job_state::JobState::stops`], which outlives the ledger.
+    #[serde(default)]
+    pub stops: StopCount,
 }
 
 /// The hash of the whole state after an agreed attempt.
@@ -181,6 +185,12 @@ pub struct CommitUpdate {
     pub missed_steps: Vec<Step>,
     #[serde(default)]
     pub lost_copies: Vec<LostCopy>,
+    /// See [`KeptSteps::requested`]. `None` if they stay as they were.
+    #[serde(default)]
+    pub requested_steps: Option<BTreeSet<Step>>,
+    /// `None` if it stays as it was.
+    #[serde(default)]
+    pub stops: Option<StopCount>,
 }
 
 impl CommitUpdate {
@@ -413,6 +423,7 @@ impl CommitRecord {
         next.changed_after = update.changed_after.or(self.changed_after);
         next.lone_epoch = update.lone_epoch.or(self.lone_epoch);
         next.ended_after = update.ended_after.or(self.ended_after);
+        next.stops = update.stops.unwrap_or(self.stops);
         if let Some(quorums) = &update.quorums {
             next.quorums.clone_from(quorums);
         }
@@ -460,6 +471,9 @@ impl CommitRecord {
 
     fn update_kept(&mut self, update: &CommitUpdate) {
         self.kept.policy = update.keep_policy.unwrap_or(self.kept.policy);
+        if let Some(requested) = &update.requested_steps {
+            self.kept.requested.clone_from(requested);
+        }
         update.missed_steps.iter().for_each(|step| self.kept.miss(*step));
         if let Some(snapshot) = &self.snapshot
             && (update.snapshot.is_some() || self.kept.with_id(snapshot.id).is_none())

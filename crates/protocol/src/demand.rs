@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::job_state::JobState;
 use crate::membership::Limits;
+use crate::stops::StopCount;
 use crate::{Epoch, WorkerId};
 
 /// Names are resolved once, so asking again never evicts a host that has been started again since.
@@ -22,6 +23,8 @@ pub enum Change {
     Resize(NewLimits),
     Evict(BTreeSet<WorkerId>),
     Stop,
+    /// With the count that lifts the stop which the operator has meant, and no later one.
+    Resume(StopCount),
 }
 
 /// The limits that an operator has named. The other is left as it is, also if another command changes it meanwhile.
@@ -50,6 +53,11 @@ impl NewLimits {
 }
 
 impl Demand {
+    /// Lifts the stop that this job has now.
+    pub fn resume(job: &JobState) -> Self {
+        Self { change: Change::Resume(job.stops.stopped().resumed()), made: job.epoch() }
+    }
+
     pub fn is_met(&self, job: &JobState) -> bool {
         // A deposed leader's record may agree by chance, but it can't begin an epoch.
         let renewed = job.epoch() > self.made;
@@ -60,6 +68,7 @@ impl Demand {
                 workers.iter().all(|it| job.evicted.contains(it)) && !job.membership.workers().any(is_named)
             }
             Change::Stop => renewed && job.stopped,
+            Change::Resume(stops) => job.stops >= *stops,
         }
     }
 }
@@ -75,6 +84,7 @@ impl fmt::Display for Change {
                 write!(f, "{count} worker(s) leave the job{others}")
             }
             Self::Stop => f.write_str("the job is stopped"),
+            Self::Resume(_) => f.write_str("the stop is lifted, so the job goes on once its hosts are started"),
         }
     }
 }

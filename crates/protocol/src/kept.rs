@@ -2,6 +2,7 @@
 //!
 //! They and their policy are part of every commit record, so a leader that was started without the flags deletes none.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,9 @@ pub struct KeptSteps {
     /// leader finds what is left of it, or of earlier steps, deletes that.
     #[serde(default)]
     pub newest_dropped: Option<Step>,
+    /// The steps that `instep keep` has asked for, until they are kept.
+    #[serde(default)]
+    pub requested: BTreeSet<Step>,
 }
 
 impl KeptSteps {
@@ -98,21 +102,27 @@ impl KeptSteps {
         &self.missed
     }
 
-    /// Whether the policy wants this step, and it is neither kept nor missed.
+    /// Whether the policy or an operator wants this step, or it is kept already.
+    pub fn wants(&self, step: Step) -> bool {
+        self.policy.wants(step) || self.requested.contains(&step) || self.of_step(step).is_some()
+    }
+
+    /// Whether this step is wanted, and is neither kept nor missed.
     pub fn lacks(&self, step: Step) -> bool {
-        self.policy.wants(step) && self.of_step(step).is_none() && !self.missed.contains(&step)
+        self.wants(step) && self.of_step(step).is_none() && !self.missed.contains(&step)
     }
 
     pub fn miss(&mut self, step: Step) {
         self.snapshots.retain(|kept| kept.step != step);
+        self.requested.remove(&step);
         if let Err(place) = self.missed.binary_search(&step) {
             self.missed.insert(place, step);
         }
     }
 
-    /// Keeps the job's snapshot if the policy wants its step, or in place of an earlier snapshot of that step.
+    /// Keeps the job's snapshot if its step is wanted, also in place of an earlier snapshot of that step.
     pub fn add(&mut self, snapshot: &Manifest) {
-        if self.policy.wants(snapshot.step) || self.of_step(snapshot.step).is_some() {
+        if self.wants(snapshot.step) {
             self.insert(snapshot);
         }
     }
@@ -121,6 +131,7 @@ impl KeptSteps {
     pub fn insert(&mut self, snapshot: &Manifest) {
         self.snapshots.retain(|kept| kept.step != snapshot.step);
         self.missed.retain(|step| *step != snapshot.step);
+        self.requested.remove(&snapshot.step);
         let place = self.snapshots.partition_point(|kept| kept.step < snapshot.step);
         self.snapshots.insert(
             place,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize, Serializer};
 
 use crate::cursor::Pace;
 use crate::slots::Slots;
+use crate::stops::StopCount;
 use crate::{Epoch, HostId, Serial, WorkerId};
 
 /// How to name and reach a host.
@@ -85,6 +86,9 @@ pub struct Proposal {
     pub pace: Option<Pace>,
     pub limits: Option<Limits>,
     pub stop: bool,
+    /// Set by a stop and by a resume.
+    #[serde(default)]
+    pub stops: Option<StopCount>,
     /// Workers that may never join again. Those of them that are members are in `leave` too.
     pub evict: BTreeSet<WorkerId>,
     pub reason: String,
@@ -95,7 +99,8 @@ pub struct Proposal {
 
 impl Proposal {
     pub fn is_empty(&self) -> bool {
-        self.leave.is_empty() && self.join.is_empty() && self.limits.is_none() && !self.stop && self.evict.is_empty()
+        let is_steered = self.limits.is_some() || self.stop || self.stops.is_some() || !self.evict.is_empty();
+        self.leave.is_empty() && self.join.is_empty() && !is_steered
     }
 
     /// Adds to the reason, which stays short even when half the fleet goes.

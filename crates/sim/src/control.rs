@@ -37,6 +37,8 @@ pub enum Input {
     Uptime(Uptime),
     Store(u64, StoreAnswer),
     Command(Command),
+    /// One whose answer is heard.
+    Steer(Command),
     /// With the time at which the operator made it.
     Decide(Decision, Time),
 }
@@ -48,7 +50,7 @@ impl Input {
             Self::Appended(_) => 1,
             Self::Page(_) | Self::Uptime(_) => 2,
             Self::Store(..) => 3,
-            Self::Command(_) | Self::Decide(..) => 4,
+            Self::Command(_) | Self::Steer(_) | Self::Decide(..) => 4,
             Self::Link(connection, _) => 5 + connection,
         }
     }
@@ -161,6 +163,10 @@ impl Control {
                     world.oracle.notices.give(world.now, whom);
                 }
                 self.machine.handle_command(now, command);
+            }
+            Input::Steer(command) => {
+                let answer = self.machine.handle_command(now, command.clone());
+                world.hear_steering_answer(&command, answer, self.machine.record().agreed);
             }
             Input::Decide(decision, since) => {
                 if decision.accept_data_loss {

@@ -353,6 +353,7 @@ fn describe(item: &Item, state: &JobState) -> String {
         Body::Finish => "finish".into(),
         Body::LaterPieces(pieces) => format!("later pieces {pieces:?}"),
         Body::Closed => "closed".into(),
+        Body::Resumed(_) => "resumed".into(),
         Body::Deserted => "deserted".into(),
         Body::Damaged(objects) => format!("{} objects are damaged", objects.len()),
         Body::Contest(_) => "the newest result is contested".into(),

@@ -93,7 +93,11 @@ impl Cluster {
         if self.leader().is_none() {
             self.progress.takeover_delayed = self.world.late_pulse_at;
         }
-        let judged = self.check_workers().and_then(|()| self.check_sizes()).and_then(|()| self.check_one_machine());
+        let judged = self
+            .steer()
+            .and_then(|()| self.check_workers())
+            .and_then(|()| self.check_sizes())
+            .and_then(|()| self.check_one_machine());
         let judged = judged.and_then(|()| self.check_new_copies()).and_then(|()| self.check_unlogged_steps());
         let judged = judged.and_then(|()| self.check_window()).and_then(|()| self.check_stored_bytes());
         let judged = judged.and_then(|()| self.check_recovery()).and_then(|()| self.check_advice());
@@ -121,6 +125,7 @@ impl Cluster {
             ledger.finished && ledger.job == self.world.job && !self.world.oracle.is_on_another_history(&ledger.commit);
         let World { now, oracle, scenario, .. } = &self.world;
         let may_be_finished = self.world.is_over()
+            || self.world.steering.has_paused
             || oracle.steps_given_up > 0
             || scenario.first_loop.is_some_and(|until| oracle.applied() >= until);
         demand!(
@@ -295,7 +300,8 @@ impl Cluster {
                 "status lists the kept {unexportable:?}, which can't be exported"
             );
             let is_store_whole = is_store_whole && unexportable.is_none();
-            if running.is_none() && is_store_whole && has_all_copies && waiting.is_none() && ignored.is_none() {
+            let have_commands_ended = self.check_commands_have_ended(calm)? && running.is_none();
+            if have_commands_ended && is_store_whole && has_all_copies && waiting.is_none() && ignored.is_none() {
                 self.stop_or_leave_it();
                 return Ok(());
             }
@@ -355,9 +361,10 @@ impl Cluster {
         Ok(())
     }
 
-    /// An accepted loss may take a job back from its end. The operator then restarts hosts whose workers had finished.
+    /// An accepted loss or a resume may take a job back from its end. The operator then restarts hosts whose workers had finished.
     fn restaff(&mut self) {
-        if self.world.is_over() || !self.world.operator.has_accepted_a_loss {
+        let has_gone_on = self.world.operator.has_accepted_a_loss || self.world.steering.has_paused;
+        if self.world.is_over() || !has_gone_on || self.world.steering.is_pausing() {
             return;
         }
         for machine in self.world.fleet() {

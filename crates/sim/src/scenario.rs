@@ -49,6 +49,8 @@ pub enum Rarity {
     Planned,
     /// The loop has a last step, so that faults also strike a job that has finished. Otherwise 1 run in 8.
     Ending,
+    /// An operator keeps steps, and stops and resumes the job, during the faults. Otherwise no run.
+    Steered,
 }
 
 /// The kinds of fault, and of run, that a sweep has.
@@ -160,6 +162,8 @@ pub struct Scenario {
     pub storm: Duration,
     /// Disks may be lost beyond what is survived.
     pub reckless: bool,
+    /// See [`Rarity::Steered`].
+    pub is_steered: bool,
 }
 
 impl Scenario {
@@ -229,6 +233,7 @@ impl Scenario {
                 last: pick(rng, &[1, 2, 5, 100]),
             }),
             has_keep_flags: true,
+            is_steered: mix.always_has(Rarity::Steered),
             takeover_wait: ms(pick(rng, &[1_500, 3_000, 10_000])),
             // In a marathon, steps are so short that a worker which follows the members doesn't hash at each.
             devices: steps.is_multiple_of(3),

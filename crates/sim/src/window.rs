@@ -40,7 +40,7 @@ impl Cluster {
         let before = before.filter(|it| it.attempt == attempt);
         let mut oldest = before.unwrap_or(OldestPending { attempt, since: now, closed_at: None });
         let kept = &record.commit.kept;
-        let is_unsaved = |step: Step| kept.policy.wants(step) && kept.of_step(step).is_none();
+        let is_unsaved = |step: Step| kept.wants(step) && kept.of_step(step).is_none();
         let is_keeping = kept.policy.every > 0 && (record.commit.step.0..agreed.0).map(Step).any(is_unsaved);
         let longest = if leader.machine.has_chosen_snapshots() || is_keeping { LONGEST_BY_SNAPSHOT } else { LONGEST };
         let longest = match self.world.scenario.save {

@@ -154,6 +154,7 @@ pub struct World {
     pub job: Option<JobId>,
     pub job_created: Time,
     pub operator: Operator,
+    pub steering: crate::steering::Steering,
 
     pub oracle: Oracle,
     pub violation: Option<Violation>,
@@ -222,6 +223,7 @@ impl World {
             job: None,
             job_created: Time::ZERO,
             operator,
+            steering: Default::default(),
             oracle: Oracle::new(&scenario),
             violation: None,
             tally: Tally::default(),

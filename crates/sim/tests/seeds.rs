@@ -127,6 +127,19 @@ fn the_promises_hold_while_steps_are_kept() {
 }
 
 #[test]
+fn the_promises_hold_while_an_operator_steers() {
+    const FIRST: u64 = 6_100_000;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    for other in [None, Some(Rarity::Kept), Some(Rarity::SaveEvery)] {
+        let rarities = other.into_iter().chain([Rarity::Steered]).collect();
+        let summary = sweep(FIRST..FIRST + 200, &Mix::Always(rarities, Box::new(Mix::Full)), cores);
+        let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+        assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
+        assert!(summary.tally.of("steps kept on request") > 100 && summary.tally.of("resumes") > 30);
+    }
+}
+
+#[test]
 fn the_promises_hold_while_planned_rounds_are_summed_ahead() {
     const FIRST: u64 = 4_000_000;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);

@@ -181,7 +181,7 @@ impl Found {
         let kept = Vec::from_iter(self.newest.kept.iter().map(|kept| kept.step.to_string()));
         let others = match kept.join(", ") {
             list if list.is_empty() && self.newest.kept.policy.every > 0 => "the job has kept no step yet".into(),
-            list if list.is_empty() => "the job keeps no steps, which takes --keep-every".into(),
+            list if list.is_empty() => "the job keeps no steps, which takes --keep-every or `instep keep`".into(),
             list => format!("the kept steps are {list}"),
         };
         let is_missed = self.newest.kept.missed().contains(&step);
@@ -216,7 +216,7 @@ impl Found {
     }
 }
 
-/// A standby may wait for many seconds before it takes over, as when that would lift a stop.
+/// A standby may wait for many seconds before it takes over, as on a starved machine.
 async fn first_answer(coordinators: &[String], client: &Client) -> Result<Answer, instep_coordinator::Error> {
     let began = Instant::now();
     loop {

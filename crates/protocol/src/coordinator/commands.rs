@@ -7,6 +7,7 @@ use super::operator::view::{RoleView, View};
 use super::{Context, Coordinator, Role, durability};
 use crate::Time;
 use crate::clock::ms;
+use crate::demand::{Change, Demand};
 use crate::job_state::Item;
 use crate::message::{Answer, Command, Decision};
 use crate::status::Status;
@@ -49,11 +50,20 @@ impl Coordinator {
                 Answer::Done(String::new())
             }
             (Role::Leading(leader), Command::Timeline(from)) => Answer::Timeline(leader.timing.traces.page(from)),
+            (Role::Leading(_), Command::Keep(chosen)) => {
+                let has_ended = finish::is_no_step_coming(&self.cx);
+                durability::kept::requests::handle_command(&mut self.cx, chosen, has_ended)
+            }
             (Role::Leading(_), Command::Insist(demand)) if demand.is_met(record) => Answer::Met(demand),
+            (Role::Recovering(_), Command::Insist(demand @ Demand { change: Change::Resume(_), .. }))
+                if demand.is_met(record) =>
+            {
+                Answer::Met(demand)
+            }
             // It may be in the entry that is on its way, and must not make a second epoch.
             (Role::Leading(_), Command::Insist(demand)) if proposing => Answer::Pending(demand),
             (Role::Leading(leader), command) => leader.admission.handle_command(&mut self.cx, command),
-            (Role::Recovering(recovery), command) => recovery.handle_command(self.cx.now, command),
+            (Role::Recovering(recovery), command) => recovery.handle_command(&self.cx, command),
             (Role::Standby(_) | Role::Claiming, _) => Answer::NotLeader(self.view().leader_address(&self.cx)),
         }
     }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::Uptime;
 use super::election::leader_change::Office;
-use super::election::standby::STOPPED_PULSE_GAP;
 use super::{Action, Context, Coordinator, Page, READ_EVERY, Role, Watch};
 use crate::Time;
 use crate::job_state::{Body, Item};
@@ -89,9 +88,7 @@ impl Coordinator {
             _ => None,
         };
         let has_turn = office.is_some_and(|office| !self.handover.poll_turn_over(&self.cx, office));
-        let guards_stop = self.cx.job.stopped && (self.cx.job.keeps_stop || !self.cx.job.recovering);
-        if has_turn || (guards_stop && self.cx.since(self.last_pulse) >= STOPPED_PULSE_GAP) {
-            self.last_pulse = self.cx.now;
+        if has_turn {
             self.cx.out.push_back(Action::Pulse { lacks_hosts: false });
         } else if office.is_some_and(|office| office.lacks_only_hosts(&self.cx)) {
             self.cx.out.push_back(Action::Pulse { lacks_hosts: true });
@@ -101,7 +98,6 @@ impl Coordinator {
     fn follow(&mut self, page: Page) {
         let Role::Standby(watch) = &mut self.role else { return };
         let from = self.position;
-        let was_stopped = self.cx.job.stopped && !self.cx.job.recovering;
         let mut sound = page.first >= from;
         let before = (!page.items.is_empty()).then(|| self.cx.job.clone());
         for (item, position) in page.items.iter().zip(page.first..) {
@@ -135,10 +131,6 @@ impl Coordinator {
         let is_fresh = watch.has_read() && self.stale_pages == 0;
         self.stale_pages = self.stale_pages.saturating_sub(1);
         if watch.handle_page(&self.cx, &page) {
-            // The first read shows only what earlier runs have left, and a leader that is starting may lift the stop.
-            let is_this_run = watch.has_seen_live_leader() || !was_stopped;
-            let may_be_lifted = self.cx.job.recovering && !self.cx.job.keeps_stop;
-            self.cx.has_seen_stop |= from > 0 && is_this_run && self.cx.job.stopped && !may_be_lifted;
             self.cx.has_seen_job_led |= is_fresh && self.cx.job.job.is_some() && !self.cx.job.recovering;
         }
         let expects_office = watch.expects_office(&self.cx);
@@ -148,9 +140,8 @@ impl Coordinator {
         if watch.wants_office(&self.cx, self.own_claim, is_better_placed) {
             let note = watch.describe_takeover(&self.cx, page.leader_lacks_hosts || is_better_placed);
             let (leader, limits) = (config.address.clone(), config.limits.unwrap_or(job.configured));
-            let keeps_stop = job.stopped && self.cx.has_seen_stop;
             let nonce = *self.own_claim.insert(self.cx.random());
-            let claim = Body::Term { leader, nonce, limits, keeps_stop };
+            let claim = Body::Term { leader, nonce, limits, keeps_stop: false };
             note.into_iter().for_each(|note| self.cx.note(note));
             self.role = Role::Claiming;
             self.handover.handle_claim(&self.cx);
@@ -187,17 +178,5 @@ mod tests {
                 .any(|it| matches!(it, Action::Note(note) if note.contains("pending steps")))
         };
         assert_eq!([0, 1].map(warns), [false, true]);
-    }
-
-    #[test]
-    fn the_late_writes_of_a_dead_leader_do_not_make_its_stop_one_of_this_run() {
-        let mut standby = Coordinator::new(Config { shared_ledger: true, ..Config::default() });
-        (standby.position, standby.cx.job.stopped, standby.cx.job.leader) = (1, true, "another".into());
-        let has_seen_stop = [1, 2, 3, 3, 4].map(|pulse| {
-            standby.read(1);
-            standby.handle_page(Time::ZERO, Page { first: 1, pulse, ..Page::default() });
-            standby.cx.has_seen_stop
-        });
-        assert_eq!(has_seen_stop, [false, false, false, false, true]);
     }
 }

@@ -29,6 +29,10 @@ impl Host {
         }
         match message {
             ToHost::Welcome { record, store, is_in_herd, ages } => {
+                if record.stopped && self.cx.job.job.is_none() {
+                    let warning = "the job is stopped, so this host takes no step. To go on, run `instep resume` and then start the hosts";
+                    self.cx.out.push_back(Action::Warn(warning.into()));
+                }
                 self.ages.merge(ages);
                 self.supply.handle_welcome(is_in_herd);
                 self.handle_welcome(link, *record, store);

@@ -9,6 +9,7 @@ use super::{Body, Cause, Dispute, Entry, EpochNote, FAREWELLS, JobState};
 use crate::cursor::SampleAssignment;
 use crate::membership::{Membership, Proposal};
 use crate::saved::AgreedStep;
+use crate::stops::StopCount;
 use crate::{HostId, Step, WorkerId};
 
 /// The oldest of [`JobState::opened`] are forgotten beyond this many, which can only make a starting leader wait.
@@ -80,6 +81,7 @@ impl JobState {
             Body::Deserted => self.deserted = true,
             Body::SnapshotBegun(step, id) => self.note_opened(*step, *id),
             Body::Damaged(objects) => self.damaged.clone_from(objects),
+            Body::Resumed(stops) => self.stops = *stops,
             Body::Contest(contest) => self.contest = Some(contest.clone()),
             Body::Forecast(forecast) => self.forecast = Some(forecast.clone()),
             Body::ReplayLimit(limit) => self.replay_limit = *limit,
@@ -164,7 +166,8 @@ impl JobState {
         self.listeners.retain(|host| !staying.contains(&host.id));
         self.pace = proposal.pace.unwrap_or(self.pace);
         self.limits = proposal.limits.unwrap_or(self.limits);
-        self.stopped |= proposal.stop;
+        self.stopped = proposal.stops.map_or(self.stopped || proposal.stop, StopCount::is_stopped);
+        self.stops = proposal.stops.unwrap_or(self.stops);
         if !proposal.join.is_empty() {
             (self.undecided_attempt, self.undecided_term) = (None, None);
         }

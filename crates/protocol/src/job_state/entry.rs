@@ -15,6 +15,7 @@ use crate::mismatch::Mismatch;
 use crate::piece::ObjectName;
 use crate::reserve::Reserve;
 use crate::saved::AgreedStep;
+use crate::stops::StopCount;
 use crate::{AttemptId, HostId, Step};
 
 /// What the ledger stores.
@@ -47,6 +48,7 @@ pub enum Body {
         leader: String,
         nonce: u64,
         limits: Limits,
+        /// Only earlier releases set it.
         #[serde(default)]
         keeps_stop: bool,
     },
@@ -91,6 +93,8 @@ pub enum Body {
     Contest(Arc<Contest>),
     /// See [`JobState::damaged`].
     Damaged(BTreeSet<ObjectName>),
+    /// An operator has resumed the job while its leader is starting. That takes effect when the term begins.
+    Resumed(StopCount),
 }
 
 /// Why a step is run again.
@@ -145,7 +149,7 @@ impl Body {
             Self::LaterPieces(_) | Self::Reserve(_) | Self::FailedReplay(..) | Self::SnapshotBegun(..) => None,
             Self::Term { .. } | Self::Commit(_) | Self::Finish | Self::Forecast(_) | Self::ReplayLimit(_) => None,
             Self::Closed | Self::Deserted | Self::StateChanged | Self::ProgramWrong | Self::Contest(_) => None,
-            Self::Damaged(_) => None,
+            Self::Damaged(_) | Self::Resumed(_) => None,
         }
     }
 }

@@ -27,6 +27,7 @@ use crate::non_finite::{NonFiniteHistory, UndoRule};
 use crate::piece::ObjectName;
 use crate::reserve::Reserve;
 use crate::saved::{AgreedStep, Extent, Finishes};
+use crate::stops::StopCount;
 use crate::{AttemptId, Epoch, HostId, JobId, Step, Term, WorkerId};
 
 /// Removed hosts whose last verdict is kept: twice the largest fleet. Any older one is told that it is unknown.
@@ -73,7 +74,7 @@ pub struct JobState {
     pub claims: VecDeque<u64>,
     /// The leader has claimed the office, and has yet to find out where the job stands.
     pub recovering: bool,
-    /// That leader has seen the operator's stop in force, and will not lift it.
+    /// Only earlier releases use it.
     #[serde(default)]
     pub keeps_stop: bool,
     /// The limits on the coordinators' command line, which replace an operator's only when they change.
@@ -129,6 +130,8 @@ pub struct JobState {
     #[serde(default)]
     pub accepted_result: Option<AttemptId>,
     pub stopped: bool,
+    #[serde(default)]
+    pub stops: StopCount,
     /// The members have reached the end of their loop. Another loop, or another run, may take further steps.
     pub finished: bool,
     /// It has finished, and a worker has said by closing the job that no other loop follows.

@@ -33,6 +33,9 @@ pub enum Command {
     /// Whether a stopped job has its final snapshot. Answered with [`Answer::Waiting`] or with [`Answer::Done`], whose text
     /// is empty or says why no snapshot is coming.
     FinalSnapshot,
+    Resume,
+    /// Keeps the next step. The client repeats this with the step of each [`Answer::Keeping`], until [`Answer::Kept`].
+    Keep(Option<Step>),
 }
 
 /// An operator's decision about the job's data. It lapses a few seconds after the client last repeated it.
@@ -122,4 +125,8 @@ pub enum Answer {
     Announced(String, Forecast),
     /// The dry run has ended, with this outcome.
     Forecast(String, Forecast),
+    /// This step is to be kept.
+    Keeping(Step),
+    /// It can be exported.
+    Kept(Step),
 }

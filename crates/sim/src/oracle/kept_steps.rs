@@ -4,6 +4,8 @@
 //!
 //! A record may name a step as missed only if an operator gives it up in order to leave a store.
 
+use std::collections::BTreeSet;
+
 use instep_protocol::Step;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::kept::KeepPolicy;
@@ -53,13 +55,18 @@ impl Cluster {
 }
 
 impl Oracle {
-    /// An authority takes this record, in a job whose coordinators have that policy.
-    pub fn keeps_steps(&mut self, record: &CommitRecord, policy: Option<KeepPolicy>) -> Result<(), Violation> {
+    /// An authority takes this record, in a job whose coordinators have that policy. Leaders have `chosen` these steps for
+    /// `instep keep`.
+    pub fn keeps_steps(
+        &mut self,
+        record: &CommitRecord,
+        policy: Option<KeepPolicy>,
+        chosen: &BTreeSet<Step>,
+    ) -> Result<(), Violation> {
         let steps = Vec::from_iter(record.kept.iter().map(|kept| kept.step.0));
-        let Some(KeepPolicy { every, last }) = policy else {
-            demand!(steps.is_empty(), Saved, "steps {steps:?} are kept unasked");
-            return Ok(());
-        };
+        let KeepPolicy { every, last } = policy.unwrap_or_default();
+        let passed = record.kept.requested.first().filter(|step| **step < record.step);
+        demand!(passed.is_none(), Saved, "the record of step {} has passed the requested {passed:?}", record.step);
         for kept in record.kept.iter() {
             let mut proved = record.snapshot.iter().chain(self.manifests.iter().rev());
             let is_proved = proved.any(|it| (it.id, it.attempt, &it.hashes) == (kept.id, kept.attempt, &kept.hashes));
@@ -67,8 +74,11 @@ impl Oracle {
         }
         // The record's own step may have yet to be saved.
         let newest = if steps.last() == Some(&record.step.0) { record.step.0 } else { record.step.0.saturating_sub(1) };
-        let mut multiples = Vec::from_iter((1..=newest / every).map(|count| count * every));
+        let mut multiples = Vec::from_iter((1..=newest.checked_div(every).unwrap_or(0)).map(|count| count * every));
         multiples.retain(|step| !record.kept.missed().contains(&Step(*step)));
+        multiples.extend(steps.iter().filter(|step| chosen.contains(&Step(**step))));
+        multiples.sort_unstable();
+        multiples.dedup();
         let expected = &multiples[multiples.len().saturating_sub(last as usize)..];
         // Going back, or giving a kept step up in a move, doesn't bring back the steps that had been deleted.
         let has_lost = record.last_loss.0 > 1 || !self.missed_steps.is_empty();

@@ -255,7 +255,9 @@ impl Records {
             self.founding_terms.insert(initial.state_hash, fence.ballot);
         }
         let last = record.position().attempt;
-        if record.kept.policy.wants(record.step) && record.result_hash.is_some_and(|it| it.attempt == last) {
+        if (record.kept.policy.wants(record.step) || record.kept.requested.contains(&record.step))
+            && record.result_hash.is_some_and(|it| it.attempt == last)
+        {
             self.hashed_kept_steps.insert(last);
         }
         for attempt in self.newest_attempts(record, is_new) {

@@ -137,7 +137,7 @@ impl World {
         self.tally.add("records with a kept step", record.kept.iter().next().is_some().into());
         let judged = self.judge_missed_steps(record);
         self.check(judged);
-        let judged = self.oracle.keeps_steps(record, self.scenario.keep);
+        let judged = self.oracle.keeps_steps(record, self.scenario.keep, &self.steering.chosen);
         self.check(judged);
         let fence = self.oracle.lands(authority, ledger, record);
         // A leader puts its fence back if the store loses it.

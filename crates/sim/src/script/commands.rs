@@ -76,6 +76,27 @@ impl Script {
         self.cluster.world.after(ms(1), Event::Control(leader, Input::Command(command)));
     }
 
+    /// Starts `instep keep`, which repeats itself from now on.
+    pub fn begin_keep(&mut self) {
+        self.cluster.world.steering.begin_keep();
+    }
+
+    /// Runs until that command has ended, and returns the step that it has printed.
+    #[track_caller]
+    pub fn await_keep(&mut self) -> instep_protocol::Step {
+        self.run_until("`keep` has ended", |job| !job.cluster.world.steering.is_keeping());
+        self.cluster.world.steering.kept.pop().expect("`keep` is refused")
+    }
+
+    /// Gives `instep resume`, and runs until it has succeeded.
+    #[track_caller]
+    pub fn resume(&mut self) {
+        self.note("the operator resumes the job", Reach::Workers);
+        self.cluster.world.steering.begin_resume();
+        self.run_until("`resume` has ended", |job| !job.cluster.world.steering.is_pausing());
+        self.cluster.world.operator.has_stopped = false;
+    }
+
     /// Puts a command to the leader at once, and returns its answer. The oracle doesn't learn of it.
     #[track_caller]
     pub fn ask(&mut self, command: Command) -> Answer {

@@ -225,6 +225,7 @@ impl Setup {
             forgets_save_flag: false,
             keep: self.keep,
             has_keep_flags: true,
+            is_steered: false,
             limits: Limits {
                 min_workers: self.min_workers,
                 max_workers: if self.spares > 0 { members } else { u32::MAX },

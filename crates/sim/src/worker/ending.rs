@@ -52,7 +52,7 @@ impl Worker {
             }
             Some(Ending::Stopped) if rest == Rest::Ended => {
                 demand!(
-                    world.operator.has_stopped,
+                    world.operator.has_stopped || world.steering.has_paused,
                     Saved as WrongAnswer,
                     "{who} stops, and no operator has stopped the job"
                 );
@@ -67,6 +67,7 @@ impl Worker {
                 // Its host may not have heard that an operator has taken the job back from its end.
                 let has_no_step_left =
                     has_reached(world.oracle.applied()) || world.is_over() || world.oracle.steps_given_up > 0;
+                let has_no_step_left = has_no_step_left || world.steering.has_paused;
                 demand!(has_no_step_left, Progress, "{who} stops at step {applied}, and its loop has steps to compute");
             }
             ending @ (Some(Ending::Preempted) | None) => {

@@ -39,9 +39,8 @@ fn a_leader_that_is_restarted_beside_a_standby_does_not_lift_a_stop() {
     });
 }
 
-/// An open bug: journal/bugs/late-pulse-keeps-a-stop.md.
+/// See journal/bugs/late-pulse-keeps-a-stop.md.
 #[test]
-#[should_panic(expected = "the stop is lifted")]
 fn a_standby_that_starts_just_before_the_leader_dies_does_not_lift_a_stop() {
     Setup { coordinators: 2, store: true, timings: 1, ..Setup::default() }.play(|job| {
         job.run_steps(3);
@@ -77,7 +76,7 @@ fn a_coordinator_that_starts_beside_a_waiting_leader_does_not_lift_a_stop() {
             job.run_for(secs(delay));
             job.start_coordinator(leader);
             job.expect_throughout(secs(90), "the job stays stopped", |job| {
-                job.ledger().stopped && job.ledger().keeps_stop
+                job.ledger().stopped && job.ledger().stops.is_stopped()
             });
         });
     }

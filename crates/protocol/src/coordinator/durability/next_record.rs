@@ -7,6 +7,7 @@ use super::store::change::PendingChange;
 use super::{Durability, Protection, ReserveCopies, Snapshots, kept, store};
 use crate::commit::{CommitUpdate, ResultHash};
 use crate::coordinator::Context;
+use crate::coordinator::shared::stopping;
 use crate::job_state::Body;
 use crate::saved::AgreedStep;
 use crate::{AttemptId, Epoch, Step};
@@ -26,6 +27,7 @@ impl Durability {
             || snapshots.is_ready(self.newest_for_snapshot(cx, cx.job.commit.step))
             || self.new_result_hash(cx, cx.job.commit.step).is_some()
             || unsaved_change(cx).is_some()
+            || stopping::unsaved_count(cx, &cx.job.commit).is_some()
             || cx.job.unsaved_end(&cx.job.commit).is_some();
         let is_worth_trying = std::mem::take(&mut self.is_stale) || (may_have_news && !is_stuck);
         if is_worth_trying && self.records.may_begin(cx) {
@@ -97,6 +99,8 @@ impl Durability {
             update.kept_parts = self.kept_copies.unrecorded(cx);
             update.moves_kept_to_disks = self.kept_copies.unrecorded_move(cx);
             update.keep_policy = kept::policy_to_record(cx);
+            update.requested_steps = kept::requests::unrecorded(cx);
+            update.stops = stopping::unsaved_count(cx, &cx.job.commit);
         }
         update
     }

@@ -28,12 +28,6 @@ const USUAL_PULSE_GAP: Duration = ms(250);
 /// so a successor, which has to hear every host first, is given longer than the leader that it replaced.
 const PULSE_MARGIN: u32 = 4;
 const MOST_PULSE_DELAY: Duration = ms(1_000);
-/// A standby that would lift an operator's stop waits for longer than any other can.
-const BEFORE_LIFTING_A_STOP: Duration =
-    LAST_RESORT.saturating_mul(2).saturating_add(MOST_PULSE_DELAY.saturating_mul(PULSE_MARGIN));
-/// A stopped job's leader that would give way still moves the ledger this often. That leaves every standby that knows of
-/// the stop the time to take over, and none that would lift it.
-pub const STOPPED_PULSE_GAP: Duration = BEFORE_LIFTING_A_STOP.saturating_sub(ms(1_500));
 /// A pulse and an append may still be on their way when their leader dies.
 const MOVES_OF_A_DEAD_LEADER: u32 = 2;
 
@@ -56,7 +50,7 @@ impl Watch {
         self.pulse.is_some()
     }
 
-    pub fn has_seen_live_leader(&self) -> bool {
+    fn has_seen_live_leader(&self) -> bool {
         self.moves > MOVES_OF_A_DEAD_LEADER
     }
 
@@ -105,11 +99,7 @@ impl Watch {
         let Context { job, config, .. } = cx;
         // Standbys wait for slightly different times, so that they seldom race. The order changes with every term.
         let jitter = ms(config.seed.rotate_left(job.term.0 as u32 % 64) % 100);
-        let deference = match (job.stopped && !cx.has_seen_stop, is_misconfigured(cx)) {
-            (true, _) => BEFORE_LIFTING_A_STOP,
-            (false, true) => LAST_RESORT,
-            (false, false) => Duration::ZERO,
-        };
+        let deference = if is_misconfigured(cx) { LAST_RESORT } else { Duration::ZERO };
         if deference.is_zero() && self.has_leader_exited(cx) {
             return (jitter, 1);
         }

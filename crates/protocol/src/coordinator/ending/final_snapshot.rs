@@ -5,6 +5,7 @@ use std::time::Duration;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::Snapshots;
+use crate::coordinator::shared::stopping;
 use crate::message::Answer;
 
 /// Hosts that are running have connected to a new process by then.
@@ -16,7 +17,9 @@ pub fn answer(cx: &Context, snapshots: Option<&Snapshots>) -> Answer {
     if snapshots.is_some() {
         let saved = cx.committed.snapshot.as_ref().map(|snapshot| snapshot.step);
         if !cx.job.stopped {
-            return Answer::Refused("the job was stopped, and has been started again".into());
+            return Answer::Refused("the job was stopped, and has been resumed".into());
+        } else if stopping::unsaved_count(cx, &cx.committed).is_some() && is_store_at_work(cx) {
+            return Answer::Waiting("the store, to take the record of the stop".into());
         } else if saved == Some(last) || cx.job.commit.snapshot.is_none() {
             return Answer::Done(String::new());
         }
@@ -29,4 +32,9 @@ pub fn answer(cx: &Context, snapshots: Option<&Snapshots>) -> Answer {
         return Answer::Waiting(format!("the snapshot of step {last}"));
     }
     Answer::Done("no worker is left to save a final snapshot, so an export may lack the last steps, and then needs --allow-older".into())
+}
+
+/// The ledger has the stop, so the command doesn't wait for a store that may be gone for good.
+fn is_store_at_work(cx: &Context) -> bool {
+    cx.own_store_trouble().is_none() && cx.store_health.suspect().is_none()
 }

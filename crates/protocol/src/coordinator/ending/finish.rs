@@ -5,7 +5,7 @@ use crate::commit::{CommitRecord, ResultHash};
 use crate::coordinator::Context;
 use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::shared::fleet::GONE;
-use crate::coordinator::shared::members;
+use crate::coordinator::shared::{members, stopping};
 use crate::job_state::JobState;
 use crate::membership::HostMembers;
 use crate::message::{Rest, Roster};
@@ -96,7 +96,18 @@ pub fn has_finished(cx: &Context) -> bool {
 
 /// Whether an operator's stop has taken effect: the members have ended their loops, or there are none.
 pub fn has_stopped(cx: &Context) -> bool {
-    is_stopped_early(&cx.job) && (has_finished(cx) || (cx.has_seen_stop && are_members_gone(cx)))
+    let is_in_force = stopping::in_force(cx, cx.job.stops).is_stopped();
+    is_stopped_early(&cx.job) && is_in_force && have_loops_ended(cx)
+}
+
+/// Whether a stopped job's members have ended their loops or are gone, so that a resume finds none halfway out.
+pub fn have_loops_ended(cx: &Context) -> bool {
+    cx.job.finished || are_members_gone(cx)
+}
+
+/// Whether the newest step is the last of this run.
+pub fn is_no_step_coming(cx: &Context) -> bool {
+    cx.job.is_over() || (cx.job.closed && is_at_an_end(cx)) || (cx.job.deserted && cx.job.membership.is_empty())
 }
 
 /// If all members are silent, none is removed, since nobody waits for them.

@@ -58,7 +58,7 @@ impl Leader {
             Body::Retry { cause: Cause::Mismatch(_), .. } if cx.config.embedded => {}
             Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.job.agreed.next())),
             Body::Finish => cx.note(format!("finished at step {}", cx.job.agreed)),
-            Body::Closed | Body::Damaged(_) => {}
+            Body::Closed | Body::Damaged(_) | Body::Resumed(_) => {}
             Body::StateChanged | Body::ProgramWrong => cx.note(format!("warning: {}", changed_state::cause(cx))),
             Body::Deserted => cx.note(format!("the members have left their loops after step {}", cx.job.agreed)),
             Body::ReplayLimit(Some(limit)) => {

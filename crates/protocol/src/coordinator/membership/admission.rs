@@ -18,6 +18,7 @@ use crate::demand::{Change, Demand, NewLimits};
 use crate::membership::{HostInfo, HostMembers, Limits, Proposal};
 use crate::message::{Answer, Command, ToHost};
 use crate::removal::RemovalCause;
+use crate::stops::StopCount;
 use crate::{Step, Time, WorkerId};
 
 /// The least time between two epochs that only admit.
@@ -37,6 +38,7 @@ pub struct Admission {
     limits: Option<NewLimits>,
     evict: BTreeSet<WorkerId>,
     stop: bool,
+    resume: Option<StopCount>,
     /// When the oldest of those was asked for.
     asked: Option<Time>,
     last_join: Option<Time>,
@@ -60,12 +62,15 @@ impl Admission {
                 Change::Evict(named)
             }
             Command::Stop => Change::Stop,
+            Command::Resume if cx.job.stopped || self.stop => Demand::resume(&cx.job).change,
+            Command::Resume => return Answer::Done("the job is not stopped".into()),
             Command::Insist(demand) => return self.take(cx, demand),
             Command::Status
             | Command::Snapshot
             | Command::Hold(_)
             | Command::Timeline(_)
             | Command::Decide(_)
+            | Command::Keep(_)
             | Command::FinalSnapshot => {
                 return Answer::Refused("not a proposal".into());
             }
@@ -92,7 +97,12 @@ impl Admission {
                 self.evict.extend(workers);
             }
             // The term may end before the ledger acknowledges the entry, and the next one must keep the stop.
-            Change::Stop => (self.stop, cx.has_seen_stop) = (true, true),
+            Change::Stop => (self.stop, cx.was_asked_to_stop) = (true, true),
+            // The command asks again.
+            Change::Resume(_) if self.stop || (cx.job.stopped && !finish::have_loops_ended(cx)) => {
+                return Answer::Pending(demand);
+            }
+            Change::Resume(stops) => self.resume = self.resume.max(Some(*stops)),
         }
         self.asked.get_or_insert(cx.now);
         Answer::Pending(demand)
@@ -286,8 +296,13 @@ impl Admission {
             };
             proposal.because(format!("an operator evicted {whom}"));
         }
+        if let Some(stops) = self.resume.take().filter(|stops| *stops > cx.job.stops) {
+            proposal.stops = Some(stops);
+            proposal.remove_all(membership.workers().filter(|_| cx.job.stopped), RemovalCause::Left);
+            proposal.because("an operator resumed the job");
+        }
         if std::mem::take(&mut self.stop) {
-            proposal.stop = true;
+            (proposal.stop, proposal.stops) = (true, Some(proposal.stops.unwrap_or(cx.job.stops).stopped()));
             proposal.because("an operator stopped the job");
         }
         // If the other limit has changed since and no longer fits, the operator's next question is refused.

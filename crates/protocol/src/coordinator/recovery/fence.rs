@@ -9,7 +9,7 @@ use crate::coordinator::durability::epoch_limit;
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::store::scan::Listing;
 use crate::coordinator::shared::start::Start;
-use crate::job_state::JobState;
+use crate::coordinator::shared::stopping;
 use crate::lineage::{Ballot, Fence, Lineage};
 use crate::membership::HostMembers;
 use crate::message::Inventory;
@@ -82,6 +82,7 @@ impl Recovery {
 
         let seen = || self.sightings.of(commit.job).map(|sighting| &*sighting.record).chain([&commit]);
         let next_epoch = seen().map(|record| record.epoch_limit).max().unwrap_or_default();
+        let seen_stops = seen().map(|record| record.stops).max();
         let has_lost_records = is_new_generation && commit.id != RecordId::default();
         let damaged = listing.map_or(0, Listing::unread);
         let mut next_epoch = skip_epochs(next_epoch, has_lost_records, damaged);
@@ -162,13 +163,13 @@ impl Recovery {
         {
             resume::disband(&mut state);
         }
-        // Giving steps up removes the members too, and must not undo an operator's stop.
-        let is_same_run = |known: &JobState| {
-            self.is_trusted
-                || cx.has_seen_stop
-                || known.membership.hosts.iter().any(|crew| cx.fleet.get(crew.host.id).is_some())
-        };
-        state.stopped |= known.is_some_and(|known| known.stopped && is_same_run(known));
+        let states = self.states.values().chain([&cx.job]).filter(|it| it.job == Some(commit.job));
+        let counts = states.map(|it| it.stops).chain(seen_stops).chain([state.stops]);
+        state.stops = stopping::in_force(cx, counts.max().unwrap_or_default());
+        if std::mem::replace(&mut state.stopped, state.stops.is_stopped()) && !state.stopped {
+            // Their loops have ended.
+            resume::disband(&mut state);
+        }
         // Attempts are ordered by their indices, so each term has a range of its own.
         state.head = AttemptId { index: self.ballot.term.0 << 32, hash: self.ballot.nonce ^ self.ballot.term.0 };
         (state.term, state.next_epoch, state.recovering) = (self.ballot.term, next_epoch, false);

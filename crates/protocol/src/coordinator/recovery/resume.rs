@@ -85,7 +85,7 @@ pub fn resume(
         leader: ledger.leader.clone(),
         claims: ledger.claims.clone(),
         recovering: true,
-        keeps_stop: ledger.keeps_stop,
+        keeps_stop: false,
         forecast: ledger.forecast.clone(),
         replay_limit: ledger.replay_limit,
         failed_replay: ledger.failed_replay,
@@ -106,6 +106,4 @@ pub fn disband(state: &mut JobState) {
     state.membership = Arc::new(Membership { epoch: state.epoch(), ..Membership::default() });
     state.newcomers.clear();
     state.assignment.by_rank.clear();
-    // A job that was stopped and is started again goes on.
-    state.stopped = false;
 }

@@ -72,9 +72,16 @@ fn two_leaders_that_accept_a_loss_from_one_record_use_different_epochs() {
 }
 
 #[test]
+fn a_stop_by_an_earlier_release_ends_with_its_leader() {
+    let (mut cx, mut recovery) = recovery(true);
+    (cx.now, cx.job.stopped, cx.job.keeps_stop) = (ms(10_000), true, true);
+    assert!(!recovery.advance(&mut cx).unwrap().stopped);
+}
+
+#[test]
 fn a_leader_that_gives_steps_up_keeps_the_job_stopped() {
     let (mut cx, mut recovery) = recovery(true);
-    (cx.now, cx.job.stopped) = (ms(10_000), true);
+    (cx.now, cx.job.stopped, cx.job.stops) = (ms(10_000), true, cx.job.stops.stopped());
     let state = recovery.advance(&mut cx).unwrap();
     assert_eq!((state.agreed, state.stopped), (Step(0), true));
 }

@@ -1,6 +1,6 @@
 //! What every part of a leader works with.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,7 +23,7 @@ use crate::departure::KeepReason;
 use crate::job_state::JobState;
 use crate::message::{Sink, ToHost};
 use crate::step_ages::StepAges;
-use crate::{HostId, JobId, Time};
+use crate::{HostId, JobId, Step, Time};
 
 /// Messages of a process that has ended may still arrive for this long.
 const LAST_MESSAGES: Duration = ms(1_000);
@@ -46,9 +46,10 @@ pub struct Context {
     /// The nonce of the last fence that this process sent to a store, which a ledger may have lost.
     pub last_fence: Option<u64>,
     pub decisions: Decisions,
-    /// This process has led the stopped job, or stood by while another did. A stop is lifted only by starting all the
-    /// coordinators again.
-    pub has_seen_stop: bool,
+    /// An operator has sent this process `instep stop`.
+    pub was_asked_to_stop: bool,
+    /// The steps that this leader has chosen for `instep keep`.
+    pub steps_to_keep: BTreeSet<Step>,
     /// This process has led the job, or stood by while another did, and has not seen the ledger go back since. See
     /// [`crate::coordinator::election::new_job`].
     pub has_seen_job_led: bool,

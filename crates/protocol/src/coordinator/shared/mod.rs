@@ -21,5 +21,6 @@ pub mod quorum;
 pub mod refusals;
 pub mod room;
 pub mod start;
+pub mod stopping;
 pub mod store_calls;
 pub mod store_health;

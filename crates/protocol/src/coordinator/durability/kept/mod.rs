@@ -9,6 +9,7 @@
 
 pub mod copies;
 mod orders;
+pub mod requests;
 pub mod scrub;
 
 use std::sync::Arc;
@@ -31,7 +32,7 @@ pub fn policy(cx: &Context) -> KeepPolicy {
 /// Whether the newest step is to be kept, and no commit record does so yet. A policy holds until a record replaces it.
 pub fn is_owed(cx: &Context) -> bool {
     let (kept, step) = (&cx.job.commit.kept, cx.job.agreed);
-    (policy(cx).wants(step) || kept.policy.wants(step)) && kept.of_step(step).is_none()
+    (policy(cx).wants(step) || kept.wants(step) || cx.steps_to_keep.contains(&step)) && kept.of_step(step).is_none()
 }
 
 /// The policy that the next record is to name.

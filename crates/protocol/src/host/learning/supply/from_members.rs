@@ -165,7 +165,7 @@ impl Supply {
         if let Some(next) = cx.job.step(frozen.step.next()).or(self.live.get(frozen.step.next())) {
             return Some(next.state_hash == frozen.state_hash);
         }
-        let is_kept_step = frozen.attempt == cx.job.last_agreed && cx.committed.kept.policy.wants(frozen.step);
+        let is_kept_step = frozen.attempt == cx.job.last_agreed && cx.committed.kept.wants(frozen.step);
         let saved = cx.committed.hash_after(frozen.step, frozen.attempt).filter(|_| is_kept_step)?;
         Some(saved == frozen.state_hash)
     }

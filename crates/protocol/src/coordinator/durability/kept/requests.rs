@@ -1,0 +1,49 @@
+//! `instep keep`. See journal/keep-on-request.md.
+//!
+//! The leader chooses a step, and the next commit record names it. The command asks again until that step is kept. If a
+//! new leader has gone past it without knowing, it chooses another.
+
+use std::collections::BTreeSet;
+
+use super::policy;
+use crate::Step;
+use crate::coordinator::Context;
+use crate::format::Format;
+use crate::message::Answer;
+
+/// Answers [`crate::message::Command::Keep`]. `has_ended` says that no further step is coming, so the last one is kept.
+pub fn handle_command(cx: &mut Context, chosen: Option<Step>, has_ended: bool) -> Answer {
+    let job = &cx.job;
+    if policy(cx).last == 0 {
+        return Answer::Refused("the job keeps no steps, since it has --keep-last 0".into());
+    } else if job.format == Format::V4 {
+        return Answer::Waiting("a worker, which moves the job to a format that can keep steps".into());
+    }
+    let is_coming = |step: &Step| *step <= job.agreed || !has_ended;
+    match chosen {
+        Some(step) if cx.committed.kept.of_step(step).is_some() => return Answer::Kept(step),
+        Some(step) if job.commit.kept.of_step(step).is_some() => return Answer::Keeping(step),
+        Some(step) if requested(cx).contains(&step) && is_coming(&step) => return Answer::Keeping(step),
+        _ if has_ended && job.is_at_its_beginning() => return Answer::Refused("the job has taken no step".into()),
+        // Its first state may be that of a later step.
+        _ if job.commit.snapshot.is_none() => return Answer::Waiting("the job's first state".into()),
+        _ => {}
+    }
+    let step = if has_ended { job.agreed } else { job.agreed.next() };
+    cx.steps_to_keep.retain(|earlier| (cx.job.agreed..=step).contains(earlier));
+    cx.steps_to_keep.insert(step);
+    Answer::Keeping(step)
+}
+
+/// The steps that are asked for, and not kept yet. `--keep-every 0` gives up those that an earlier leader was asked for.
+fn requested(cx: &Context) -> BTreeSet<Step> {
+    let kept = &cx.job.commit.kept;
+    let inherited = kept.requested.iter().filter(|_| cx.config.keep_every != Some(0));
+    let own = cx.steps_to_keep.range(cx.job.agreed..);
+    inherited.chain(own).copied().filter(|step| kept.of_step(*step).is_none()).collect()
+}
+
+/// The requests that the next record is to name, unless the last one does.
+pub fn unrecorded(cx: &Context) -> Option<BTreeSet<Step>> {
+    Some(requested(cx)).filter(|requested| *requested != cx.job.commit.kept.requested)
+}
