@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Mapping
+from typing import Any
 
 from torch.optim.lr_scheduler import LambdaLR, MultiplicativeLR
 
@@ -15,7 +16,7 @@ class ScheduleFunctions:
     def __init__(self, subjects: Mapping[str, object]) -> None:
         """`subjects` are the optimizers and the schedulers, by their paths in the state."""
         self._schedulers = {path: it for path, it in subjects.items() if isinstance(it, LambdaLR | MultiplicativeLR)}
-        self._loaded: dict[str, tuple[int, list[float]]] = {}
+        self._loaded: dict[str, tuple[int, list[Any]]] = {}
         """The job's count and rates for each `LambdaLR`, as of the last load."""
 
     def note_load(self) -> None:
