@@ -73,6 +73,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Saying why a joiner was refused](refused-joiners.md)
 - [Restarting failed workers](restarts.md)
 - [Only progress holds data](retention.md)
+- [Rolling out a version of the program](rollouts.md)
 - [What decides the rounding of `apply`](rounding.md)
 - [How rounds are cut](rounds.md)
 - [The rules in detail](rules-in-detail.md)

@@ -71,6 +71,7 @@ pub struct Options {
     pub advertise: String,
     pub name: Option<String>,
     pub zone: Option<String>,
+    pub program_version: Option<String>,
     pub workers: u32,
     pub source: Source,
     /// Where to watch for a notice of preemption, besides signals.

@@ -140,6 +140,7 @@ fn start_unless_running(dir: &Path, store: Option<String>, security: Security, p
         zone: None,
         notices: None,
         mended_after: None,
+        program_version: None,
     };
     std::thread::Builder::new().name("instep-host".into()).spawn(move || {
         if let Err(error) = instep_agent::run(options) {

@@ -74,6 +74,8 @@ enum Command {
     Resume(operate::Steering),
     /// Keep the next step, and print its number once it can be exported.
     Keep(operate::Steering),
+    /// Roll out a version of the program: hosts with another leave, a few at a time, as their successors arrive.
+    Require(operate::Require),
     /// Say what it would cost to go on with the data that is left, or with --accept-data-loss do so.
     Recover(decide::Recover),
     /// Move the job to another store, or to none.
@@ -115,6 +117,7 @@ fn execute(command: Command) -> anyhow::Result<ExitCode> {
         Command::Stop(args) => operate::stop(args),
         Command::Resume(args) => operate::resume(args),
         Command::Keep(args) => operate::keep(args),
+        Command::Require(args) => operate::require(args),
         Command::Init(args) => decide::init(args),
         Command::Recover(args) => decide::recover(args),
         Command::Store(args) => decide::change_store(args),

@@ -1,4 +1,4 @@
-//! An operator's commands: `status`, `timeline`, `resize`, `evict`, `stop`, `resume` and `keep`.
+//! An operator's commands: `status`, `timeline`, `resize`, `evict`, `stop`, `resume`, `keep` and `require`.
 
 use std::cell::OnceCell;
 use std::io::{self, Write};
@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use instep_coordinator::{Client, Error, Figures, timeline};
 use instep_net::{Security, SecurityArgs};
 use instep_protocol::Step;
 use instep_protocol::commit::{CommitRecord, store_name};
 use instep_protocol::message::{Answer, Command};
+use instep_protocol::rollout::LONGEST_VERSION;
 use instep_protocol::trace::KEPT;
 use instep_storage::Disk;
 
@@ -256,6 +257,21 @@ pub struct Evict {
     whom: String,
 }
 
+#[derive(clap::Args)]
+pub struct Require {
+    #[command(flatten)]
+    steering: Steering,
+    /// The --program-version of the hosts that are to stay.
+    #[arg(long, value_name = "TEXT", value_parser = program_version)]
+    program_version: String,
+}
+
+pub fn program_version(text: &str) -> anyhow::Result<String> {
+    let is_one_line = (1..=LONGEST_VERSION).contains(&text.chars().count()) && !text.contains(char::is_control);
+    ensure!(is_one_line, "must be one line of 1 to {LONGEST_VERSION} characters");
+    Ok(text.into())
+}
+
 pub fn status(args: Status) -> anyhow::Result<ExitCode> {
     let client = Client::new(args.target.security()?);
     let mut status = args.target.status(&client)?;
@@ -301,6 +317,11 @@ pub fn resize(args: Resize) -> anyhow::Result<ExitCode> {
 pub fn evict(args: Evict) -> anyhow::Result<ExitCode> {
     let client = Client::new(args.steering.target.security()?);
     args.steering.propose(&client, Command::Evict(args.whom))
+}
+
+pub fn require(args: Require) -> anyhow::Result<ExitCode> {
+    let client = Client::new(args.steering.target.security()?);
+    args.steering.propose(&client, Command::Require(args.program_version))
 }
 
 pub fn stop(steering: Steering) -> anyhow::Result<ExitCode> {

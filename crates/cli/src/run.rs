@@ -50,6 +50,9 @@ pub struct Args {
     /// This host's zone. Hosts of one zone sum among themselves first, so that few bytes cross between zones.
     #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     zone: Option<String>,
+    /// What this host's program is called in `instep status` and `instep require`, such as its commit.
+    #[arg(long, value_name = "TEXT", value_parser = crate::operate::program_version)]
+    program_version: Option<String>,
     /// How many times in a row a worker that fails is started again: at once, then after 1 s, 2 s and so on up to 30 s.
     #[arg(long, value_name = "N", default_value_t = 3)]
     restarts: u32,
@@ -146,6 +149,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         advertise,
         name,
         zone,
+        program_version: args.program_version,
         workers,
         source,
         memory: args.memory.map(|size| size.as_u64()),

@@ -1,6 +1,7 @@
 //! `instep status` as one screen: why the job isn't moving first, then its pace, its hosts and its epochs.
 
 mod learners;
+mod versions;
 
 use std::collections::BTreeMap;
 
@@ -108,6 +109,9 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
     let most = status.max_workers.map(|most| format!(", at most {most}")).unwrap_or_default();
     let (members, learners) = (count(status.members.len(), "member"), count(status.learners.len(), "learner"));
     row("workers", format!("{members} (at least {}{most}) and {learners}", status.min_workers));
+    if let Some(text) = versions::summary(status) {
+        row("program", text);
+    }
     if let Some(text) = learners::summary(status) {
         row("catching up", text);
     }
@@ -195,6 +199,7 @@ fn activity(host: &HostStatus) -> String {
         .chain(disk)
         .chain(unreached)
         .chain(host.thin_line.map(|line| line.to_string()))
+        .chain(host.program_version.as_ref().map(|version| format!("version {version}")))
         .collect::<Vec<_>>()
         .join(", ")
 }

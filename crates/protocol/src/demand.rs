@@ -25,6 +25,8 @@ pub enum Change {
     Stop,
     /// With the count that lifts the stop which the operator has meant, and no later one.
     Resume(StopCount),
+    /// A version of the program.
+    Require(String),
 }
 
 /// The limits that an operator has named. The other is left as it is, also if another command changes it meanwhile.
@@ -69,6 +71,7 @@ impl Demand {
             }
             Change::Stop => renewed && job.stopped,
             Change::Resume(stops) => job.stops >= *stops,
+            Change::Require(version) => renewed && job.rollout.as_ref().is_some_and(|it| it.version == *version),
         }
     }
 }
@@ -84,6 +87,9 @@ impl fmt::Display for Change {
                 write!(f, "{count} worker(s) leave the job{others}")
             }
             Self::Stop => f.write_str("the job is stopped"),
+            Self::Require(version) => {
+                write!(f, "hosts of another version than {version} leave as their successors arrive")
+            }
             Self::Resume(_) => f.write_str("the stop is lifted, so the job goes on once its hosts are started"),
         }
     }

@@ -7,6 +7,7 @@ use std::ops::{Deref, Range};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::cursor::Pace;
+use crate::rollout::Rollout;
 use crate::slots::Slots;
 use crate::stops::StopCount;
 use crate::{Epoch, HostId, Serial, WorkerId};
@@ -89,6 +90,9 @@ pub struct Proposal {
     /// Set by a stop and by a resume.
     #[serde(default)]
     pub stops: Option<StopCount>,
+    /// `None` if it stays as it was.
+    #[serde(default)]
+    pub rollout: Option<Rollout>,
     /// Workers that may never join again. Those of them that are members are in `leave` too.
     pub evict: BTreeSet<WorkerId>,
     pub reason: String,
@@ -100,7 +104,7 @@ pub struct Proposal {
 impl Proposal {
     pub fn is_empty(&self) -> bool {
         let is_steered = self.limits.is_some() || self.stop || self.stops.is_some() || !self.evict.is_empty();
-        self.leave.is_empty() && self.join.is_empty() && !is_steered
+        self.leave.is_empty() && self.join.is_empty() && self.rollout.is_none() && !is_steered
     }
 
     /// Adds to the reason, which stays short even when half the fleet goes.

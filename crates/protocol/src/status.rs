@@ -76,6 +76,8 @@ pub struct Status {
     pub hosts: Vec<HostStatus>,
     /// The last hosts whose workers could not join, within an hour and newest first.
     pub refused: Vec<RefusedJoiner>,
+    /// Set once `instep require` has been given. Only a leader knows it.
+    pub rollout: Option<RolloutStatus>,
     pub epochs: Vec<EpochNote>,
     /// The members that have left in the last minute.
     pub removals: Vec<Removal>,
@@ -86,6 +88,18 @@ pub struct Status {
     pub scalars: Vec<StepScalars>,
     /// Of the coordinator that answers.
     pub network: NetworkCounts,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RolloutStatus {
+    /// The version of the program that is required.
+    pub version: String,
+    /// The hosts of other versions that have yet to leave.
+    pub other_hosts: u32,
+    /// The members with that version that have passed their trial.
+    pub successors: u32,
+    /// The workers that have left for those.
+    pub replaced_workers: u32,
 }
 
 /// A host that the job has turned away, or one of whose workers has failed before it had taken a step.
@@ -159,6 +173,8 @@ pub struct HostStatus {
     pub name: String,
     pub address: String,
     pub zone: Option<String>,
+    /// `--program-version`.
+    pub program_version: Option<String>,
     /// In a wide job, the name of the host through which it speaks to the leader.
     pub delegate: Option<String>,
     pub silent_ms: u64,

@@ -319,6 +319,11 @@ impl Control {
         let call = |world: &mut World, request| {
             world.call_ledger(Call { control, seat, request, stray: false, sent: world.now });
         };
+        if let Action::Append { item: Item::Entry(entry), .. } = &action
+            && let Some(proposal) = entry.body.proposal()
+        {
+            world.judge_replacements(self.machine.record(), proposal);
+        }
         match action {
             Action::Send(hosts, message) => {
                 match &message {

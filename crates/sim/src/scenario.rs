@@ -49,7 +49,7 @@ pub enum Rarity {
     Planned,
     /// The loop has a last step, so that faults also strike a job that has finished. Otherwise 1 run in 8.
     Ending,
-    /// An operator keeps steps, and stops and resumes the job, during the faults. Otherwise no run.
+    /// An operator keeps steps, stops and resumes the job, and requires versions, during the faults. Otherwise no run.
     Steered,
 }
 

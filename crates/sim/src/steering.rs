@@ -1,10 +1,12 @@
-//! The operator who steers a running job: keeps steps, and stops and resumes it. Each command is repeated as the real
+//! The operator who steers a running job: keeps steps, stops and resumes it, and rolls out a version. Each command is repeated as the real
 //! client repeats it, and its answers are held against the job.
 
 use std::collections::BTreeSet;
 
+use instep_protocol::job_state::JobState;
+use instep_protocol::membership::Proposal;
 use instep_protocol::message::{Answer, Command};
-use instep_protocol::{Step, Time};
+use instep_protocol::{Step, Time, WorkerId};
 
 use crate::cluster::Cluster;
 use crate::control::Input;
@@ -37,6 +39,8 @@ pub struct Steering {
     pub kept: Vec<Step>,
     pause: Pause,
     pub has_paused: bool,
+    /// The `--program-version` of hosts that start from now on.
+    pub version: Option<String>,
 }
 
 impl Steering {
@@ -58,6 +62,21 @@ impl Steering {
 }
 
 impl World {
+    /// A leader proposes this after `job`. A rollout must leave enough members that have taken a step.
+    pub fn judge_replacements(&mut self, job: &JobState, proposal: &Proposal) {
+        let is_replaced = |host: &&WorkerId| proposal.reason.contains("left for version") && host.is_whole_host();
+        for host in proposal.evict.iter().filter(is_replaced) {
+            self.count("hosts that left for a version");
+            self.oracle.notices.give(self.now, &host.host);
+            let staying = job.membership.workers().filter(|it| !proposal.leave.contains(it)).count();
+            let judged = (|| {
+                demand!(staying >= job.min_members(), Contract, "a rollout leaves {staying} members");
+                Ok(())
+            })();
+            self.check(judged);
+        }
+    }
+
     /// A coordinator whose newest step is `agreed` has answered.
     pub fn hear_steering_answer(&mut self, asked: &Command, answer: Answer, agreed: Step) {
         let steering = &mut self.steering;
@@ -128,11 +147,18 @@ impl Cluster {
     }
 
     fn draw_commands(&mut self) {
-        let world = &mut self.world;
-        let ledger = &world.ledgers[LedgerId::FLEET.0].state;
+        let (leader, world) = (self.leader().map(|leader| leader.pid), &mut self.world);
         if world.now < world.scenario.storm {
             if world.dice.faults.one_in(15) {
                 world.steering.begin_keep();
+            }
+            if world.dice.faults.one_in(40)
+                && let Some(leader) = leader
+            {
+                let version = format!("v{}", world.dice.faults.u32(..2));
+                trace!(world, Story, "an operator requires {version}");
+                world.steering.version = Some(version.clone());
+                world.after(ms(1), Event::Control(leader, Input::Command(Command::Require(version))));
             }
             if world.dice.faults.one_in(60) && !world.steering.is_pausing() {
                 trace!(world, Story, "an operator stops the job for a while");
@@ -142,6 +168,7 @@ impl Cluster {
             // The operator gives up waiting for the final snapshot.
             world.steering.begin_resume();
         }
+        let ledger = &world.ledgers[LedgerId::FLEET.0].state;
         // A ledger or a store that has gone back may have lost the resume.
         if ledger.stopped && !ledger.recovering && !world.operator.has_stopped && !world.steering.is_pausing() {
             world.steering.begin_resume();

@@ -13,6 +13,7 @@ fn fleet(hosts: usize, each: usize) -> Status {
         name: format!("spot-{host}"),
         address: format!("10.0.1.{host}:7100"),
         zone: None,
+        program_version: None,
         delegate: None,
         silent_ms: 20,
         disk_failing: false,

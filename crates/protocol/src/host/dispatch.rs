@@ -8,9 +8,11 @@ use super::persist::{copying, disk_snapshots, segments};
 use super::workers::Worker;
 use super::{Action, Exit, Host, Link};
 use crate::Time;
+use crate::WorkerId;
 use crate::evaluation::EvaluationReply;
 use crate::job_state::Body;
 use crate::local::ToWorker;
+use crate::membership::Proposal;
 use crate::message::{Reachable, Report, ToHost, ToLeader};
 
 impl Host {
@@ -68,6 +70,13 @@ impl Host {
                     // It can only be a leader that has gone back without a new welcome.
                     self.cx.send(ToLeader::Ahead);
                     return self.handle_unlinked(link);
+                }
+                if let Some(Proposal { rollout: Some(rollout), evict, .. }) = entry.body.proposal()
+                    && evict.contains(&WorkerId::all_on(self.cx.id()))
+                {
+                    let warning =
+                        format!("this host leaves, since the job requires version {} of the program", rollout.version);
+                    self.cx.out.push_back(Action::Warn(warning));
                 }
                 match entry.body {
                     Body::Agree { .. } => self.check_paces(),

@@ -167,6 +167,7 @@ impl JobState {
         self.pace = proposal.pace.unwrap_or(self.pace);
         self.limits = proposal.limits.unwrap_or(self.limits);
         self.stopped = proposal.stops.map_or(self.stopped || proposal.stop, StopCount::is_stopped);
+        self.rollout = proposal.rollout.clone().or(self.rollout.take());
         self.stops = proposal.stops.unwrap_or(self.stops);
         if !proposal.join.is_empty() {
             (self.undecided_attempt, self.undecided_term) = (None, None);

@@ -26,6 +26,7 @@ use crate::membership::{HostInfo, Limits, Membership};
 use crate::non_finite::{NonFiniteHistory, UndoRule};
 use crate::piece::ObjectName;
 use crate::reserve::Reserve;
+use crate::rollout::Rollout;
 use crate::saved::{AgreedStep, Extent, Finishes};
 use crate::stops::StopCount;
 use crate::{AttemptId, Epoch, HostId, JobId, Step, Term, WorkerId};
@@ -132,6 +133,8 @@ pub struct JobState {
     pub stopped: bool,
     #[serde(default)]
     pub stops: StopCount,
+    #[serde(default)]
+    pub rollout: Option<Rollout>,
     /// The members have reached the end of their loop. Another loop, or another run, may take further steps.
     pub finished: bool,
     /// It has finished, and a worker has said by closing the job that no other loop follows.

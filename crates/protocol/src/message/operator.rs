@@ -34,6 +34,8 @@ pub enum Command {
     /// is empty or says why no snapshot is coming.
     FinalSnapshot,
     Resume,
+    /// A version of the program.
+    Require(String),
     /// Keeps the next step. The client repeats this with the step of each [`Answer::Keeping`], until [`Answer::Kept`].
     Keep(Option<Step>),
 }

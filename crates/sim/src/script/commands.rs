@@ -76,6 +76,11 @@ impl Script {
         self.cluster.world.after(ms(1), Event::Control(leader, Input::Command(command)));
     }
 
+    /// Hosts that start from now on have this `--program-version`.
+    pub fn set_program_version(&mut self, version: &str) {
+        self.cluster.world.steering.version = Some(version.into());
+    }
+
     /// Starts `instep keep`, which repeats itself from now on.
     pub fn begin_keep(&mut self) {
         self.cluster.world.steering.begin_keep();

@@ -128,6 +128,7 @@ impl Leader {
             durability: &self.durability,
             culprits: &self.culprits,
             timing: &self.timing,
+            successors: &self.admission.successors,
         }
     }
 

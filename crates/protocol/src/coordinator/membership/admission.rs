@@ -6,6 +6,7 @@ use std::time::Duration;
 use super::failure_detector::FailureDetector;
 use super::first_step::ADMIT_AFTER;
 use super::gathering::has_gathered;
+use super::rollout::{Successors, has_version};
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::Snapshots;
@@ -18,6 +19,7 @@ use crate::demand::{Change, Demand, NewLimits};
 use crate::membership::{HostInfo, HostMembers, Limits, Proposal};
 use crate::message::{Answer, Command, ToHost};
 use crate::removal::RemovalCause;
+use crate::rollout::Rollout;
 use crate::stops::StopCount;
 use crate::{Step, Time, WorkerId};
 
@@ -39,9 +41,11 @@ pub struct Admission {
     evict: BTreeSet<WorkerId>,
     stop: bool,
     resume: Option<StopCount>,
+    require: Option<String>,
     /// When the oldest of those was asked for.
     asked: Option<Time>,
     last_join: Option<Time>,
+    pub successors: Successors,
     /// Since when members with notice have been held by the saving of this step, over all its attempts.
     detained: Option<(Step, Time)>,
     /// How many members have been swapped for spares since the last commit.
@@ -64,6 +68,12 @@ impl Admission {
             Command::Stop => Change::Stop,
             Command::Resume if cx.job.stopped || self.stop => Demand::resume(&cx.job).change,
             Command::Resume => return Answer::Done("the job is not stopped".into()),
+            Command::Require(_) if cx.config.embedded => {
+                return Answer::Refused(
+                    "a job on one machine has no other hosts\nhint: stop it, and run the new program".into(),
+                );
+            }
+            Command::Require(version) => Change::Require(version),
             Command::Insist(demand) => return self.take(cx, demand),
             Command::Status
             | Command::Snapshot
@@ -98,6 +108,7 @@ impl Admission {
             }
             // The term may end before the ledger acknowledges the entry, and the next one must keep the stop.
             Change::Stop => (self.stop, cx.was_asked_to_stop) = (true, true),
+            Change::Require(version) => self.require = Some(version.clone()),
             // The command asks again.
             Change::Resume(_) if self.stop || (cx.job.stopped && !finish::have_loops_ended(cx)) => {
                 return Answer::Pending(demand);
@@ -111,7 +122,7 @@ impl Admission {
     /// The changes that ride on a commit. `proposal` has the departures so far.
     pub fn at_commit(
         &mut self,
-        cx: &Context,
+        cx: &mut Context,
         detector: &FailureDetector,
         mut proposal: Proposal,
         ending: bool,
@@ -119,11 +130,16 @@ impl Admission {
         self.swaps = 0;
         let departures = proposal.leave.clone();
         self.add_operators(cx, &mut proposal);
+        if !ending {
+            self.successors.add_replaced(cx, &mut proposal);
+        }
+        let cx = &*cx;
         let due = !proposal.is_empty() || self.last_join.is_none_or(|at| cx.since(at) >= JOIN_EVERY);
         if due && !ending {
             // A host that has not followed the attempt would keep everyone waiting while it fetched the step.
             let job = &cx.job;
             let follows = |host: &HostInfo| job.listeners.contains(host) || job.membership.host(host.id).is_some();
+            self.add_successors(cx, detector, &mut proposal, follows);
             self.add_joins(cx, detector, &mut proposal, follows);
         }
         // Without a store, the last members leave as they do after a notice: they stay members, to save the last snapshot.
@@ -296,6 +312,11 @@ impl Admission {
             };
             proposal.because(format!("an operator evicted {whom}"));
         }
+        if let Some(version) = self.require.take() {
+            proposal.because(format!("an operator required version {version}"));
+            let present = cx.job.rollout.clone().filter(|rollout| rollout.version == version);
+            proposal.rollout = present.or(Some(Rollout { version, ..Rollout::default() }));
+        }
         if let Some(stops) = self.resume.take().filter(|stops| *stops > cx.job.stops) {
             proposal.stops = Some(stops);
             proposal.remove_all(membership.workers().filter(|_| cx.job.stopped), RemovalCause::Left);
@@ -320,6 +341,33 @@ impl Admission {
         }
     }
 
+    /// Workers of a required version join before any other, and in a full job take the places of members that lack it.
+    fn add_successors(
+        &mut self,
+        cx: &Context,
+        detector: &FailureDetector,
+        proposal: &mut Proposal,
+        follows: impl Fn(&HostInfo) -> bool,
+    ) {
+        let Some(Rollout { version, .. }) = &cx.job.rollout else { return };
+        let is_new =
+            |host: &HostInfo| follows(host) && cx.fleet.get(host.id).is_some_and(|it| has_version(it, version));
+        self.add_joins(cx, detector, proposal, is_new);
+        if !proposal.join.is_empty() {
+            return;
+        }
+        let places = self.successors.make_room(cx, proposal);
+        let mut trial = proposal.clone();
+        trial.leave.extend(&places);
+        self.add_joins(cx, detector, &mut trial, is_new);
+        let count = trial.join.iter().map(|crew| crew.members.len()).sum();
+        if count > 0 {
+            *proposal = Proposal { leave: std::mem::take(&mut proposal.leave), ..trial };
+            proposal.remove_all(places.into_iter().take(count), RemovalCause::Surplus);
+            proposal.because(format!("{count} of another version became spares"));
+        }
+    }
+
     fn add_joins(
         &mut self,
         cx: &Context,
@@ -328,16 +376,18 @@ impl Admission {
         follows: impl Fn(&HostInfo) -> bool,
     ) {
         let job = &cx.job;
-        let mut count = job.membership.len() - proposal.leave.len();
+        let joined = BTreeSet::from_iter(proposal.join.iter().map(|crew| crew.host.id));
+        let joiners: usize = proposal.join.iter().map(|crew| crew.members.len()).sum();
+        let mut count = job.membership.len() - proposal.leave.len() + joiners;
         let most = proposal.limits.unwrap_or(job.limits).max_workers as usize;
-        let mut pace = binding_pace(cx);
+        let mut pace = proposal.pace.or(binding_pace(cx));
         if cx.migration.holdup(cx).is_some() {
             return;
         }
         let is_for_exempt_only = changed_state::is_blocking(cx);
         for (peer, roster) in cx.fleet.awake(cx.now).filter(|(peer, _)| peer.applied.is_some()) {
             let over = job.stopped || proposal.stop || job.cursor.is_exhausted(roster.pace);
-            let is_current = finish::may_join(job, roster) && follows(peer.info());
+            let is_current = finish::may_join(job, roster) && follows(peer.info()) && !joined.contains(&peer.info().id);
             if over || pace.is_some_and(|pace| pace != roster.pace) || !is_current {
                 continue;
             }

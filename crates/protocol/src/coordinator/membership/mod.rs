@@ -9,6 +9,7 @@ mod gathering;
 pub mod joining;
 pub mod link_reports;
 pub mod removal_log;
+pub mod rollout;
 pub mod stragglers;
 pub mod thin_lines;
 pub mod verdict;

@@ -47,6 +47,11 @@ impl Host {
         self.mended_after = Some(step);
     }
 
+    /// `--program-version`. It is to be called before the host is linked to any coordinator.
+    pub fn handle_program_version(&mut self, version: Option<String>) {
+        self.program_version = version;
+    }
+
     /// A worker has failed without getting into the job, or the host has given it up.
     pub fn handle_refused_joiner(&mut self, reason: String) {
         self.refusal = Some(reason);

@@ -1,0 +1,71 @@
+"""`instep run --program-version` and `instep require`."""
+
+import time
+
+import pytest
+
+import instep
+from harness import log
+from test_fork import BATCH, exported, train, weights_after
+
+PACE = {"compute_s": 0.02}
+
+
+def versions(status):
+    return sorted(host["program_version"] for host in status["hosts"])
+
+
+@pytest.mark.parametrize("options", [{}, {"max_workers": 2}, {"save_every": 600}, {"store": None}], ids=str)
+def test_old_hosts_leave_one_for_each_successor_and_no_step_is_lost(cluster, options):
+    options = {"store": cluster.store(), "patience": 600, "min_workers": 2} | options
+    cluster.coordinator(**{name: value for name, value in options.items() if value is not None})
+    old = [cluster.host(train, args=PACE, program_version="v1") for _ in range(2)]
+    cluster.wait_members(2)
+    assert "leave as their successors arrive" in cluster.operate("require", "--program-version", "v2 <b>")
+
+    cluster.host(train, args=PACE, program_version="v2 <b>")
+    status = cluster.wait_status(lambda status: versions(status) == ["v1", "v2 <b>"], "one host to leave")
+    status = cluster.wait_status(lambda it: it["agreed"] > status["agreed"] + 25, "further steps")
+    assert versions(status) == ["v1", "v2 <b>"] and status["rollout"]["other_hosts"] == 1
+    assert "v2 <b> is required" in (screen := cluster.attempt("status").stdout) and "version v1" in screen
+
+    cluster.host(train, args=PACE, program_version="v2 <b>")
+    cluster.finish(*old)
+    assert all("the job requires version v2 <b>" in host.output() for host in old)
+    late = cluster.host(train, args=PACE, program_version="v1")
+    cluster.finish(late)
+    (refused,) = (status := cluster.status())["refused"]
+    assert (refused["host"], refused["program_version"]) == (late.name, "v1") and "requires" in refused["reason"]
+    assert all(epoch["members"] >= 2 for epoch in status["epochs"] if epoch["step"] > 1)
+    step = int(cluster.operate("keep"))
+    assert exported(cluster, "--join", cluster.addresses(), "--step", step)[2] == weights_after(range(step * BATCH))
+
+
+def train_or_fail(steps=None):
+    with instep.join({}, lambda update: None, batch=1) as job:
+        for count, step in enumerate(job.steps()):
+            time.sleep(0.02)
+            if count == steps:
+                log("failed")
+                raise ValueError("the new version is broken")
+            step.advance()
+
+
+@pytest.mark.parametrize("options", [{}, {"max_workers": 2}], ids=str)
+def test_a_bad_new_version_leaves_the_old_hosts_training(cluster, options):
+    cluster.coordinator(store=cluster.store(), patience=600, **options)
+    old = [cluster.host(train_or_fail, program_version="good") for _ in range(2)]
+    cluster.wait_members(2)
+    cluster.operate("require", "--program-version", "bad")
+    for steps in 0, 5:
+        assert cluster.host(train_or_fail, 2, {"steps": steps}, program_version="bad", restarts=1).wait() == 1
+    status = cluster.wait_committed(cluster.wait_members(2)["committed"] + 25)
+    assert all(host.running for host in old) and status["rollout"]["replaced_workers"] == 0
+    assert "host-2 with version bad" in (screen := cluster.attempt("status").stdout) and "is broken" in screen
+
+
+@pytest.mark.parametrize("text", ["", "two\nlines", "x" * 101], ids=["empty", "lines", "long"])
+def test_a_version_is_one_short_line(cluster, text):
+    for command in ["require", "--join", cluster.free_address()], ["run", "--workers", 1]:
+        result = cluster.command(*command, "--program-version", text)
+        assert result.returncode == 2 and "must be one line" in result.stderr
