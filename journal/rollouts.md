@@ -15,7 +15,7 @@ A successor is a member, so it has the state, and its hashes have been compared.
 A host leaves by the entry that evicts it, at a step boundary, so the rules for last copies apply unchanged. Each leader begins the trial of 10 steps anew, which only delays.
 
 ## Hosts of another version that come later
-Refusing them from the start would starve a job whose new version is broken, since preempted hosts return with the old one. So they are admitted until every member is a successor.
+Refusing them from the start would starve a job whose new version is broken, since preempted hosts return with the old one. So they are admitted until every member has the version, and the successors reach `--min-workers`.
 Keeping them as spares after that would hold their machines for ever, so they leave, and `status` lists them as refused.
 
 ## A full job

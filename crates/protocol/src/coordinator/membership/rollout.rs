@@ -6,7 +6,7 @@
 //! | --- | --- |
 //! | while there are more successors than workers have left, by at least its own | leaves, if the members that stay suffice |
 //! | is a member of a full job, for which workers of the version are ready | becomes a spare, so that they can be tried |
-//! | once every member is a successor | leaves, or is refused |
+//! | once every member has the version, and the successors suffice | leaves, or is refused |
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -45,15 +45,18 @@ impl Successors {
             return;
         }
         let hosts = BTreeSet::from_iter(successors.iter().map(|worker| worker.host)).len() as u32;
-        let is_complete = successors.len() == cx.job.membership.len() && successors.len() >= cx.job.min_members();
+        let is_complete = self.since.len() == cx.job.membership.len() && successors.len() >= cx.job.min_members();
         let mut leaving = Vec::from_iter(others(cx, &rollout).filter(|peer| !is_evicted(cx, peer)));
         leaving.sort_by_key(|peer| cx.job.membership.host(peer.info().id).is_some());
         let mut replaced = Vec::new();
         for peer in leaving {
             let (host, workers) = (peer.info().id, workers_of(cx, peer));
-            let is_succeeded = successors.len() as u32 >= rollout.replaced_workers + workers && workers > 0;
+            let is_latecomer = is_complete && !cx.job.farewells.iter().any(|(removed, _)| *removed == host);
+            let is_succeeded =
+                !is_latecomer && workers > 0 && successors.len() as u32 >= rollout.replaced_workers + workers;
             // Without a store, the copies need as many disks as they had.
-            let has_disks = cx.config.store.is_some() || hosts >= cx.config.copies.min(rollout.replaced_hosts + 1);
+            let disks = cx.config.copies.min(rollout.replaced_hosts + u32::from(is_succeeded));
+            let has_disks = cx.config.store.is_some() || hosts >= disks;
             if has_disks && (is_complete || is_succeeded) && staying.take(cx, host) {
                 rollout.replaced_hosts += u32::from(is_succeeded);
                 rollout.replaced_workers += if is_succeeded { workers } else { 0 };
