@@ -36,6 +36,7 @@ def scenario(lab):
 
     lab.coordinator("--store", new_store)
     again = instep("store", "--join", lab.address, new_store, "--timeout", 15)
+    lab.operate("resume")
     lab.host("successor", program=COUNTED)
     goes_on = until(lambda: lab.newest() > last, 15)
     expect(goes_on, f"the job stands still after the move, and waits for {lab.status().get('waiting_for')}")

@@ -33,6 +33,7 @@ def scenario(lab):
     last = lab.newest()
     kill(coordinator)
     lab.coordinator()
+    lab.operate("resume")
     lab.hosts(3, program=COUNTED)
     goes_on = until(lambda: lab.newest() > last, 90)
     expect(goes_on, f"without the released {released}, the job waits for {lab.status().get('waiting_for')}")
