@@ -523,7 +523,9 @@ fn a_job_stays_stopped_when_a_standby_takes_over() {
 
         job.black_out();
         job.start_all();
-        job.run_until("starting everything again has lifted the stop", |job| !job.ledger().stopped);
+        job.expect_throughout(secs(20), "no restart lifts the stop", |job| job.ledger().stopped);
+        job.resume();
+        job.run_until("the command has lifted it", |job| !job.ledger().stopped);
     });
 }
 

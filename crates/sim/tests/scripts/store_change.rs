@@ -657,6 +657,8 @@ fn it_does_if_the_new_store_has_been_emptied_or_has_lost_later_records() {
             let store = stop_between_stores(job);
             job.interrupt_decision();
             let ledger = job.back_up_ledger();
+            job.start_coordinator(0);
+            job.resume();
             job.start_all();
             job.run_steps(3);
             job.black_out();
