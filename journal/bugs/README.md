@@ -25,7 +25,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A load parted one tensor in two items of extra state](4127-load-parts-one-tensor-in-two-items.md)
 - [An iterator in a module with extra state crashed a step](4131-iterator-in-a-module-with-extra-state-crashes.md)
 - [A permuted tensor in extra state broke the log](4132-permuted-extra-state-breaks-the-log.md)
-- [A finished move is never reported](4201-finished-move-is-never-reported.md)
 - [A wrapped training step refuses a callback](4225-wrapped-training-step-refuses-a-callback.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
@@ -438,6 +437,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A notice overwrote a checkpoint](4148-notice-overwrites-a-checkpoint.md)
 - [An endless sampler is drawn to its end](4151-endless-sampler-is-drawn-to-its-end.md)
 - [Slurm's script hangs at a signal](4190-slurm-script-hangs-at-a-signal.md)
+- [A finished move is never reported](4201-finished-move-is-never-reported.md)
 - [A sound fork is refused after a lost store](4202-sound-fork-is-refused-after-a-lost-store.md)
 - [A stall of etcd beside a waiting leader lifts a stop](4203-etcd-stall-beside-a-waiting-leader-lifts-a-stop.md)
 - [A fork's subfolder turned a link into a file](4227-forks-subfolder-turns-a-link-into-a-file.md)

@@ -21,6 +21,7 @@ use super::membership::admission::Admission;
 use super::membership::failure_detector::FailureDetector;
 use super::membership::joining::Joining;
 use super::membership::thin_lines::ThinLines;
+use super::operator::decisions;
 use super::operator::view::LeaderView;
 use super::shared::lateness::lateness;
 use super::shared::members;
@@ -294,6 +295,7 @@ impl Leader {
         }
         if cx.since(self.last_chores) >= ms(50) {
             self.last_chores = cx.now;
+            decisions::watch_move(cx, &self.view());
             self.archive_copies.advance(cx);
             // No commit record has the hash of an unlogged step, and a newcomer may have to be compared with it.
             if !members::has_state(cx) || (cx.job.has_unlogged_steps() && !cx.job.newcomers.is_empty()) {

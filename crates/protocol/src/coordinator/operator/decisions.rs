@@ -6,7 +6,7 @@ use crate::commit::store_name;
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::store::change::how_to_give_up;
 use crate::coordinator::durability::{Protection, retention};
-use crate::coordinator::shared::decisions::describe_earlier_loss;
+use crate::coordinator::shared::decisions::{Filling, describe_earlier_loss};
 use crate::coordinator::shared::members;
 use crate::coordinator::{Context, Restart};
 use crate::loss::Forecast;
@@ -47,6 +47,18 @@ pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
 /// The operator may destroy the old place as soon as `instep store` returns.
 fn is_new_place_filled(cx: &Context) -> bool {
     cx.job.commit.snapshot.is_none() || Protection::of(cx).allows_commit(cx)
+}
+
+/// The hosts of a job that has ended may save its state and exit between two of the command's questions.
+pub fn watch_move(cx: &mut Context, leader: &LeaderView) {
+    let is_watched = cx.decisions.filling() == Some(Filling::Awaited) && (cx.job.has_ended() || cx.job.is_over());
+    if is_watched
+        && is_new_place_filled(cx)
+        && !leader.durability.awaits_kept_steps(cx)
+        && leader.durability.damaged_kept_steps(cx).is_empty()
+    {
+        cx.decisions.handle_filled();
+    }
 }
 
 /// The answer to an `instep store` that has been carried out. It is no success while a kept step is not in the new place.
@@ -130,6 +142,7 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
         // Recovery concludes a change of the store with its fence, when the new place may have nothing else yet.
         let is_moved = matches!((&decision.kind, answer), (DecisionKind::Store(_), Answer::Done(_)));
         return Outcome::Answer(match &view.role {
+            _ if cx.decisions.filling() == Some(Filling::Seen) => answer.clone(),
             RoleView::Standby if is_moved => Answer::NotLeader(view.leader_address(cx)),
             RoleView::Recovering(_) if is_moved => Answer::Waiting("the leader".into()),
             RoleView::Leading(leader) if is_moved && !is_new_place_filled(cx) => {

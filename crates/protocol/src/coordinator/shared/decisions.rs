@@ -14,12 +14,22 @@ use crate::message::{Answer, Decision, DecisionKind};
 /// The client repeats its command several times a second.
 const LAPSE: Duration = ms(3_000);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Filling {
+    /// The command waits for the new place.
+    Awaited,
+    /// That has had all of the job's data since.
+    Seen,
+}
+
 #[derive(Clone, Debug, Default)]
 pub struct Decisions {
     /// With when it was last repeated.
     current: Option<(Decision, Time)>,
     /// The id of the last one that ended, and its answer.
     concluded: Option<(u64, Answer)>,
+    /// That was a move, and this is how far its new place has been seen to be filled.
+    filling: Option<Filling>,
     /// The id of the last one during which the job's store was found to be of no use.
     store_failed_during: Option<u64>,
     /// That store took no writes, and could still be read.
@@ -76,8 +86,18 @@ impl Decisions {
     }
 
     pub fn conclude(&mut self, id: u64, answer: Answer) {
-        self.current.take_if(|(decision, _)| decision.id == id);
+        let ended = self.current.take_if(|(decision, _)| decision.id == id);
+        let is_move = ended.is_some_and(|(it, _)| matches!(it.kind, DecisionKind::Store(_)) && !it.is_dry_run);
+        self.filling = (is_move && matches!(answer, Answer::Done(_))).then_some(Filling::Awaited);
         self.concluded = Some((id, answer));
+    }
+
+    pub fn filling(&self) -> Option<Filling> {
+        self.filling
+    }
+
+    pub fn handle_filled(&mut self) {
+        self.filling = Some(Filling::Seen);
     }
 
     pub fn handle_tick(&mut self, now: Time) {
