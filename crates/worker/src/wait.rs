@@ -14,13 +14,20 @@ pub struct Wait {
     pub since: Instant,
     /// The part of the time since then that was not spent in the user's code.
     pub blocked: Duration,
+    /// How long it had been blocked at the last check, and when it last spoke.
+    checked: Duration,
     spoken: Duration,
     pub what: &'static str,
 }
 
 impl Wait {
     pub fn new(what: &'static str) -> Self {
-        Self { since: Instant::now(), blocked: Duration::ZERO, spoken: Duration::ZERO, what }
+        Self { since: Instant::now(), blocked: Duration::ZERO, checked: Duration::ZERO, spoken: Duration::ZERO, what }
+    }
+
+    /// Messages that keep coming must not put the check off for ever.
+    pub fn is_check_due(&self) -> bool {
+        self.blocked >= self.checked + POLL
     }
 
     /// `waited` is the time that counts towards the timeout.
@@ -31,6 +38,7 @@ impl Wait {
         waited: Duration,
         holdup: Option<&Holdup>,
     ) -> Result<(), Error> {
+        self.checked = self.blocked;
         options.interrupt.as_mut().map_or(Ok(()), |interrupt| interrupt()).map_err(Error::User)?;
         if waited < options.timeout && self.blocked < self.spoken + SPEAK {
             return Ok(());

@@ -128,6 +128,11 @@ impl Watch {
         }
     }
 
+    /// Whether the watch is paused, and the state is the result. Its pages were all still protected when the pause began.
+    pub fn is_paused_on(&self, now: &Flat<'_>) -> bool {
+        self.armed.as_ref().and_then(|armed| armed.paused.as_ref()).is_some_and(|frozen| frozen.is_unwritten(now))
+    }
+
     fn with_result<T>(&mut self, look: impl FnOnce(&Frozen, &Protection) -> T) -> Option<T> {
         self.resume();
         self.guard.as_ref().filter(|_| self.armed.is_some())?.shared.with_result(look)
@@ -140,7 +145,9 @@ impl Watch {
 
     /// Whether the state is sure to be the watched result: it is unwritten, and none of its pages was discarded or remapped.
     pub fn is_untouched(&mut self, now: &Flat<'_>) -> bool {
-        self.with_result(|frozen, protection| frozen.is_unwritten(now) && frozen.is_protected(protection)) == Some(true)
+        self.is_paused_on(now)
+            || self.with_result(|frozen, protection| frozen.is_unwritten(now) && frozen.is_protected(protection))
+                == Some(true)
     }
 
     /// `None` if no result is watched, or if some of its pages were discarded or remapped before it was hashed.

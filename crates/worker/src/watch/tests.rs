@@ -135,6 +135,19 @@ fn a_watch_that_was_paused_goes_on() {
 }
 
 #[test]
+fn a_paused_watch_vouches_for_an_unwritten_result_without_protecting_it_again() {
+    let Some((memory, mut watch)) = watched() else { return };
+    watch.pause();
+    assert!(watch.is_untouched(&memory.flat()) && watch.is_paused_on(&memory.flat()));
+    for place in PLACES {
+        let Some((memory, mut watch)) = watched() else { return };
+        write(memory.address(place), 2);
+        watch.pause();
+        assert!(!watch.is_paused_on(&memory.flat()) && !watch.is_untouched(&memory.flat()));
+    }
+}
+
+#[test]
 fn shared_memory_is_not_watched() {
     assert!(!Memory::new(libc::MAP_SHARED).is_watched_by(&mut Watch::default()));
 }
