@@ -3,6 +3,7 @@
 //! Only what must be fast or must touch memory is here. The API that users type is in `python/instep`.
 
 mod array;
+mod averages;
 mod bucket;
 mod error;
 mod evaluation;
@@ -81,6 +82,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(tensors::versions_of, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::elements_of, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::samples_of, module)?)?;
+    module.add_function(wrap_pyfunction!(averages::rows_in_a_plane, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::compare_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(tensors::fill_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(hooks::checksum_of_gradient, module)?)?;

@@ -8,6 +8,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from ... import _native
 from ..._arrays.tensors import Array
 
 _LARGEST_SINE = 0.014
@@ -23,12 +24,25 @@ _ROUNDING = 2.0**-24
 
 
 def is_averaging(old: Array, new: Array, weights: list[Array]) -> bool:
+    if not _mixes(old, new, weights):
+        return False
     return _moves_towards(old, new, weights) or bool(_add_the_weights(old[None], new[None], weights)[0])
 
 
 def may_any_be_averaging(olds: Array, news: Array, weights: list[Array]) -> bool:
     """False only if `is_averaging` is false for every row."""
+    if not (rows := _mixes(olds, news, weights)):
+        return False
+    olds, news = olds[rows], news[rows]
     return _may_any_move_towards(olds, news, weights) or bool(_add_the_weights(olds, news, weights).any())
+
+
+def _mixes(olds: Array, news: Array, weights: list[Array]) -> list[int]:
+    """The rows that are nearly a mix of their old value and the weights. Each test below demands twice as much or more.
+
+    This one takes microseconds, and most tensors fail it.
+    """
+    return _native.rows_in_a_plane(olds.ravel(), news.ravel(), weights[-2:], 2 * _LARGEST_SINE, 2 * _ROUNDING)
 
 
 @np.errstate(all="ignore")
