@@ -495,12 +495,3 @@ fn a_host_of_one_worker_sends_narrow_partials_and_the_bits_are_those_of_the_refe
         }
     }
 }
-
-#[test]
-fn rounds_of_unequal_sizes_give_every_host_as_many_parts() {
-    let tensors = [3, 2, 1, 4, 3, 2, 1].map(|parts| signature(DType::F32, Op::Mean, parts * (2 << 10)));
-    let job = Job::new(&[1; 8], tensors.into(), &mut Rng::with_seed(1));
-    let mut fleet = Fleet::new(&job, small_chunks(), 1, SHARD_BYTES);
-    fleet.run(&mut Rng::with_seed(1));
-    assert_eq!(Vec::from_iter(fleet.hosts.iter().map(|host| host.sent_messages)), [14 + 2 * 7; 8]);
-}

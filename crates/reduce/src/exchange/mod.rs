@@ -29,8 +29,8 @@ struct Round {
     stripes: Arc<[Stripe]>,
     /// Its tensors that are not on this host yet, in order.
     absent: Vec<usize>,
-    /// The turn of each of its stripes, and then that of the next round: see [`plan::Circle::cut`].
-    turns: Vec<u64>,
+    /// The turn of its first shard: see [`plan::Circle::cut`].
+    turn: u64,
 }
 
 /// Events go in by `handle_*`. After each, call [`poll`](Self::poll) until it gives `None`.
@@ -122,13 +122,9 @@ impl Exchange {
     }
 
     fn add_round(&mut self, round: u32, layout: Option<Arc<Layout>>, stripes: Arc<[Stripe]>, absent: Vec<usize>) {
-        let mut turn = self.rounds.last().map_or(self.team.attempt.index, |last| last.turns[last.stripes.len()]);
-        let mut turns = vec![turn];
-        for stripe in stripes.iter() {
-            turn = turn.wrapping_add(self.circles.turns_for(stripe, self.team.tuning));
-            turns.push(turn);
-        }
-        self.rounds.push(Round { layout, stripes, absent, turns });
+        let after = |last: &Round| last.turn.wrapping_add(last.stripes.len() as u64);
+        let turn = self.rounds.last().map_or(self.team.attempt.index, after);
+        self.rounds.push(Round { layout, stripes, absent, turn });
         while let Some(entry) = self.early.first_entry().filter(|entry| entry.key().0.round == round) {
             let ((head, from), payload) = entry.remove_entry();
             if let Err(why) = self.deliver(from, head, payload) {
@@ -258,7 +254,7 @@ impl Exchange {
     /// The state of an unfinished shard of a known round.
     fn open(&mut self, place: Place, layout: Arc<Layout>) -> (&mut Shard, &mut Actions) {
         let shard = self.shards.entry(place).or_insert_with(|| {
-            let turn = self.rounds[place.0 as usize].turns[place.1 as usize];
+            let turn = self.rounds[place.0 as usize].turn.wrapping_add(place.1.into());
             let stripe = &self.rounds[place.0 as usize].stripes[place.1 as usize];
             Shard::new(&self.team, self.circles.in_turn(turn), layout, stripe, place, turn)
         });

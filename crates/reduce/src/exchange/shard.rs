@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::message::{Action, BadChunk, ChunkHead, ChunkKind, Done, Task, Work};
-use super::plan::{Circle, Cut, Team};
+use super::plan::{Circle, Cut, Team, Tuning};
 use crate::sum::{Chunk, Overflow, Summary, Totals};
 use crate::{Layout, Stripe};
 
@@ -49,7 +49,7 @@ impl Shard {
         turn: u64,
     ) -> Self {
         let mut levels = Vec::new();
-        let tuning = team.tuning.for_stripe(stripe);
+        let tuning = if stripe.is_spread { Tuning { intake: 0, ..team.tuning } } else { team.tuning };
         let mut next = Some(stripe.range.clone()).filter(|range| !range.is_empty());
         for circle in circles.iter() {
             let Some(range) = next else { break };
