@@ -230,6 +230,7 @@ fn a_new_leader_knows_for_whose_link_a_healthy_host_has_just_been_removed() {
 /// See journal/bugs/sole-member-that-nobody-reaches.md.
 fn cut_off_one_of_two_members_as_a_third_host_comes(job: &mut Script) {
     job.cut(&nodes(&[0]), &nodes(&[1, 2]));
+    job.run_until("the healthy member is out", |job| member_hosts(job) == names(&[0]));
     job.start_host(2);
     job.run_for(secs(10));
 }
