@@ -14,10 +14,10 @@ newcomers behind a firewall displaces them. Failures of one host's links in thre
 bytes arrive gets 32 times as long for a chunk, and is told every 100 ms that they do. A first attempt lacked that message, and the
 sender, whose pings wait behind its chunk, then reported the link.
 
-**Limits.** The first removal may still hit the healthy end, until the faulty host fails with another. Two or more members that reach
+**Limits.** With two members and no third host, the first removal may still hit the healthy end, until the faulty host fails with another. Two or more members that reach
 each other keep out any number of newcomers that can't reach them, and so does one member without a store; `status` names them. With a
 store, a sole member makes way once two newcomers have failed with it, even if they are the faulty ones. The first limit has no fix, since one failed link looks the same whichever end is at fault. The second is chosen:
-removing hosts that work together, for others that have yet to take a step, can leave a job that takes none. `instep evict` overrides it. The last two scripts in `links.rs`, which are expected to fail, show both.
+removing hosts that work together, for others that have yet to take a step, can leave a job that takes none. `instep evict` overrides it. `two_members_make_way_for_four_hosts_that_reach_only_each_other` in `links.rs`, which is expected to fail, shows it.
 
 **Test.** In `crates/sim/tests/scripts/links.rs`, `the_host_that_is_cut_off_from_all_others_is_the_one_that_stays_out` and
 `a_sole_host_that_no_newcomer_reaches_makes_way_for_them`; and `tests/test_links.py::test_a_link_on_which_bytes_keep_arriving_is_not_broken`.
@@ -38,3 +38,7 @@ A further review cut one or two links among three and five hosts, also with 2% o
 
 **A tie is decided by the pings.** Under `INSTEP_SIM_PERTURB=3`, both ends of a link had failed equally often, and the healthy one was removed for its higher id, although both others had reported that the faulty one answered no ping.
 Those reports now break the tie. `among_three_members_no_healthy_host_is_removed_for_one_that_is_cut_off` passes under all twelve perturbations since.
+
+**Two members get witnesses.** They have nobody's pings, so the higher id went, although a spare or a joiner could have told the ends apart. A link is removed only at its second failure.
+At the first, the leader now has up to three hosts outside the membership dial both ends, by the message that a removed host gets. Their heartbeats name the end that they don't reach, and that breaks the tie. Nothing waits for them.
+A witness is not admitted until it has reached both, or the other end is out. `a_healthy_host_is_not_removed_for_the_first_link_that_a_faulty_one_loses` was an expected failure, and `without_a_store_a_witness_keeps_the_healthy_one_of_two_members` is new.

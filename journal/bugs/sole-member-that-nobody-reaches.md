@@ -13,4 +13,4 @@ Who found it was not recorded.
 
 **Test.** `without_a_store_a_sole_member_that_nobody_reaches_makes_way` in `crates/sim/tests/scripts/links.rs` is expected to fail.
 
-**Attempts.** None. Admitting a learner while a step waits for a second host might do under `commit`. Under `advance` the member has by then applied dozens of steps that only it has, which would have to be given up.
+**Attempts.** A third host that is there before the removal is now [a witness](407-healthy-hosts-removed-for-a-faulty-one.md), so the stall needs one that comes later. The script was changed to that. Admitting a learner while a step waits for a second host might do under `commit`. Under `advance` the member has by then applied dozens of steps that only it has, which would have to be given up.

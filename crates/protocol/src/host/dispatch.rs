@@ -204,6 +204,7 @@ impl Host {
             ToHost::Evict(serials) => self.for_workers(&serials, Worker::give_notice),
             ToHost::MustReach(peer) => {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);
+                self.must_reach.retain(|other| other.id != peer.id);
                 self.must_reach.push(peer);
             }
             ToHost::TestLine(test) => self.line_tests.handle_request(&mut self.cx, test),

@@ -186,9 +186,7 @@ fn among_three_members_no_healthy_host_is_removed_for_one_that_is_cut_off() {
     }
 }
 
-/// A limit: journal/bugs/407-healthy-hosts-removed-for-a-faulty-one.md.
 #[test]
-#[should_panic(expected = "the healthy host stays")]
 fn a_healthy_host_is_not_removed_for_the_first_link_that_a_faulty_one_loses() {
     for faulty in 0..2 {
         Setup { hosts: 2, late_hosts: 1, store: true, ..Setup::default() }.play(|job| {
@@ -225,6 +223,22 @@ fn a_new_leader_knows_for_whose_link_a_healthy_host_has_just_been_removed() {
         job.start_coordinator(0);
         job.expect_within(secs(60), "the healthy hosts are the members", |job| member_hosts(job) == names(&[1, 2]));
     });
+}
+
+#[test]
+fn without_a_store_a_witness_keeps_the_healthy_one_of_two_members() {
+    for faulty in 0..2 {
+        Setup { hosts: 2, spares: 1, steady: true, ..Setup::default() }.play(|job| {
+            job.run_for(secs(3));
+            let healthy = [1 - faulty, 2];
+            job.cut(&nodes(&[faulty]), &nodes(&healthy));
+            let goal = job.committed() + 10;
+            job.expect_within(secs(60), "the healthy hosts commit steps", |job| {
+                assert!(member_hosts(job).contains(&format!("m{}", healthy[0])), "the healthy host is removed");
+                member_hosts(job) == names(&healthy) && job.committed() >= goal
+            });
+        });
+    }
 }
 
 /// See journal/bugs/sole-member-that-nobody-reaches.md.

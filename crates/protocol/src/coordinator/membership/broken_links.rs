@@ -3,6 +3,9 @@
 //! One attempt often shows only one of a faulty host's links, so the first removal may hit the healthy end. Links are
 //! therefore remembered while either end is out. The faulty host then has the most at its next failure and is removed,
 //! which lets in those that were kept out for it.
+//!
+//! Among three members or more, the others' pings tell the two ends apart. Two members need *witnesses*: hosts outside the
+//! membership, which dial both while the link is given its second try.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +16,7 @@ use super::link_reports::LinkReports;
 use super::verdict::Verdict;
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::shared::fleet::Peer;
 use crate::job_state::{Cause, JobState};
 use crate::membership::{HostMembers, Proposal};
 use crate::message::ToHost;
@@ -26,6 +30,9 @@ const RELAPSE: Duration = ms(10_000);
 const ATTEMPTS_OF_A_HOST: usize = 3;
 /// A failure is forgotten once both ends have been members for this long.
 const MEMORY: Duration = ms(30_000);
+
+/// One witness may have trouble of its own, and many would only add handshakes.
+const WITNESSES: usize = 3;
 
 /// Two hosts, the lower id first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -147,7 +154,7 @@ impl BrokenLinks {
     /// | --- | --- |
     /// | a newcomer, and one of several hosts that have taken a step together | the newcomer |
     /// | a newcomer, and the only host that took the last step, in a job without a store | the newcomer |
-    /// | otherwise | the one with more links that have failed and are not mended, then with more that have failed since the last step, then with more that have failed at all, then the one that more removed hosts have yet to reach, then the newcomer, then the one that more hosts have lately not reached, then the higher id |
+    /// | otherwise | the one with more links that have failed and are not mended, then with more that have failed since the last step, then with more that have failed at all, then the one that more witnesses and removed hosts have yet to reach, then the newcomer, then the one that more hosts have lately not reached, then the higher id |
     pub fn separate(&mut self, cx: &mut Context, detector: &mut FailureDetector, reports: &LinkReports) -> Proposal {
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         let mut broken: Vec<Link> = self.failing.iter().copied().filter(|link| self.is_broken(*link)).collect();
@@ -169,6 +176,9 @@ impl BrokenLinks {
                 let links = (unmended.get(host), fresh.get(host), failures.get(host));
                 (links, missed_by(cx, *host), is_new(host), reports.recent_complaints_about(*host), *host)
             }) else {
+                if proposal.leave.is_empty() {
+                    self.failing.iter().for_each(|link| call_witnesses(cx, *link));
+                }
                 return proposal;
             };
             broken.retain(|link| !link.ends().contains(&out));
@@ -224,10 +234,25 @@ impl BrokenLinks {
     }
 }
 
+/// Their heartbeats then name an end for as long as they have not reached it, and it is a member.
+fn call_witnesses(cx: &mut Context, link: Link) {
+    let membership = cx.job.membership.clone();
+    if membership.hosts.len() > 2 {
+        return;
+    }
+    let witnesses = Vec::from_iter(outsiders(cx).map(|peer| peer.info().id).take(WITNESSES));
+    for end in link.ends().into_iter().filter_map(|end| membership.host(end)) {
+        witnesses.iter().for_each(|witness| cx.send(*witness, ToHost::MustReach(end.host.clone())));
+    }
+}
+
+fn outsiders(cx: &Context) -> impl Iterator<Item = &Peer> {
+    cx.fleet.heard(cx.now).filter(|peer| cx.job.membership.host(peer.info().id).is_none())
+}
+
 /// How many hosts outside the membership say that they can't reach this one. A new leader has no other record of their links.
 fn missed_by(cx: &Context, host: HostId) -> usize {
-    let outsiders = cx.fleet.heard(cx.now).filter(|peer| cx.job.membership.host(peer.info().id).is_none());
-    outsiders.filter(|peer| peer.beat.must_reach.contains(&host)).count()
+    outsiders(cx).filter(|peer| peer.beat.must_reach.contains(&host)).count()
 }
 
 /// How many different links each host is an end of.
