@@ -40,12 +40,19 @@ A gap is the report's stall plus the median step, which was 346 to 356 ms before
 | the leader is killed | 1.23, 1.30; 1.19, 3.11; 1.61, 1.36 | 1.33 | 0.58, 0.76; 0.79, 0.90; 0.55, 0.70 | **0.73** |
 | it vanishes | 1.39, 1.37; 1.04, 1.35; 3.24, 1.39 | 1.38 | 1.20, 3.02; 1.01, 1.40; 1.17, 1.12 | **1.19** |
 
-The three gaps of 3 s were not traced. One of the release's came at its run's first takeover, so the margin below can't explain them all. Nothing was measured with 100 kept steps, on which no takeover [waits any more](long-listings.md).
+The three gaps of 3 s were [etcd's elections](#when-etcds-leader-is-lost-too). Nothing was measured with 100 kept steps, on which no takeover [waits any more](long-listings.md).
 
 What is left:
-- The gaps of 3 to 5 s are probably the standby's margin, which counts the last takeover as a late pulse, four times over. That protects a successor that is slow to begin, and it matters only if leaders are lost within seconds of each other.
+- The standby's margin counts the last takeover as a late pulse, four times over. That protects a successor that is slow to begin, and it matters only if leaders are lost within seconds of each other.
 - A quick successor may meet the dead leader's last put. Its fence then fails, and it scans the store again. One takeover that skipped a term, as that would, took 660 ms from the claim.
 - A host with one name for all coordinators has no link to a standby, so it reports no exit.
+
+## When etcd's leader is lost too
+In a drill each coordinator's machine has a member of etcd, and one loss in three takes etcd's leader. The election takes 0.5 to 1 s, and the standbys' reads wait for it. Their answer then has the lost leader's last pulse,
+which counted as 0.5 to 0.75 s late, so the patience grew by four times that. Three of ten takeovers in a small drill waited until the machine came back after 2 s.
+
+Now the time that a standby's own slow read took counts only once the ledger moves again, which shows that the leader is alive. A slow etcd under a live leader gets the same margin as before, one pulse later.
+The patience still begins at that answer, since the pulse may be new. So such a takeover costs the election on top. An etcd on other machines avoids it.
 
 ## A job's first loss
 It still waits 300 ms, where later ones wait 150. Using the silences of the last minute for the first loss too would remove a host at its first stall of 150 to 300 ms, and the main job's healthy hosts [have such stalls](failure-detector.md#a-shorter-timeout). So it was left alone.

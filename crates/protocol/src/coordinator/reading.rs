@@ -134,7 +134,7 @@ impl Coordinator {
 
         let is_fresh = watch.has_read() && self.stale_pages == 0;
         self.stale_pages = self.stale_pages.saturating_sub(1);
-        if watch.handle_page(&self.cx, &page) {
+        if watch.handle_page(&self.cx, &page, self.last_read) {
             // The first read shows only what earlier runs have left, and a leader that is starting may lift the stop.
             let is_this_run = watch.has_seen_live_leader() || !was_stopped;
             let may_be_lifted = self.cx.job.recovering && !self.cx.job.keeps_stop;

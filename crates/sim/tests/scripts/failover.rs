@@ -183,3 +183,19 @@ fn a_leader_whose_links_are_all_reset_keeps_its_office() {
         assert_eq!(job.ledger().term, term);
     });
 }
+
+#[test]
+fn an_election_in_etcd_does_not_make_the_lost_leaders_last_entry_count_as_late() {
+    Setup { coordinators: 3, store: true, steady: true, ..Setup::default() }.play(|job| {
+        job.run_for(secs(10));
+        let agreed = job.ledger().agreed;
+        job.run_until("the ledger has a new step", |job| job.ledger().agreed > agreed);
+        let claims = job.ledger().claims.clone();
+        job.power_off_coordinator(job.leader().unwrap());
+        let election = job.stop_ledger();
+        job.run_for(ms(900));
+        job.end(election);
+        job.expect_within(ms(1_500), "a standby claims the office", |job| job.ledger().claims != claims);
+        job.run_steps(3);
+    });
+}

@@ -47,6 +47,8 @@ pub struct Watch {
     quiet_reads: u32,
     /// How much later than usual the ledger has lately moved.
     late_pulses: PeakDelay,
+    /// The delay of the last move, if the read that showed it was slow itself. It counts once the ledger moves again.
+    unproven_delay: Duration,
     /// The hosts that have seen a term's leader exit, and when they said so.
     exit_reports: BTreeMap<HostId, (Term, Time)>,
 }
@@ -61,15 +63,18 @@ impl Watch {
     }
 
     /// Returns whether the ledger has moved since the last page. The pulse of a leader that lacks hosts counts only until
-    /// this standby hears one.
-    pub fn handle_page(&mut self, cx: &Context, page: &Page) -> bool {
+    /// this standby hears one. The page was `asked` for at that time.
+    pub fn handle_page(&mut self, cx: &Context, page: &Page, asked: Time) -> bool {
         let seen = self.pulse.replace(page.pulse);
         let could_do_better = page.leader_lacks_hosts && cx.fleet.iter().any(|peer| peer.heard > self.moved);
         if seen.is_none_or(|seen| seen != page.pulse && !could_do_better) || !page.items.is_empty() {
             if seen.is_some() {
                 self.moves = (self.moves + 1).min(MOVES_OF_A_DEAD_LEADER + 1);
-                let delay = cx.since(self.moved).saturating_sub(USUAL_PULSE_GAP);
-                self.late_pulses.add(cx.now, delay.min(MOST_PULSE_DELAY));
+                // If etcd's leader is lost with ours, the last pulse shows only after etcd's election, and was not late.
+                let delay_at = |time: Time| time.saturating_sub(self.moved + USUAL_PULSE_GAP).min(MOST_PULSE_DELAY);
+                let proven = if cx.since(asked) < USUAL_PULSE_GAP { delay_at(cx.now) } else { delay_at(asked) };
+                let earlier = std::mem::replace(&mut self.unproven_delay, delay_at(cx.now));
+                self.late_pulses.add(cx.now, proven.max(earlier));
             }
             (self.moved, self.quiet_reads) = (cx.now, 0);
             return true;
