@@ -14,4 +14,7 @@ Status: open. A removal for silence is an expected failure in `crates/sim/tests/
 **What was tried.** Since 89f5b3f4 a wide fleet judges a removal by the next slowest line. In the runs of 1,000 hosts, six surveys then named a host and kept it, and one removed a host.
 The removals for silence may be the price of 26473299, which took about 400 ms off a loss's stall: before it, nearly every host had earned 800 ms of patience in the job's first step. No earlier wide run is known to have had one.
 
+**Patience is now shared.** A host that was silent for 175 ms or more earned up to 800 ms, but only for itself, and the next stall is another machine's. Among more than 48 hosts, every host now has that patience for 30 s.
+A real loss in that time costs up to 0.5 s more. The first stall of a calm fleet still removes its host, since nothing tells it from a loss. The script before the expected failure shows the rule. **It has not run on real machines,** and thin lines are as they were.
+
 `--patience` prevents both kinds, and makes each real loss cost that long.

@@ -182,6 +182,21 @@ fn a_starting_job_gathers_the_hosts_that_keep_arriving() {
     });
 }
 
+#[test]
+fn after_one_machine_has_been_starved_another_stays_and_a_lost_one_still_goes_within_a_second() {
+    fleet(WIDE).play(|job| {
+        job.run_steps(10);
+        for (host, time) in [(7, 230), (20, 600), (41, 600)] {
+            let starved = job.pause_host(host);
+            job.expect_throughout(ms(time), "the starved host stays", |job| members(job) == WIDE);
+            job.end(starved);
+            go_on(job, 15, WIDE);
+        }
+        job.power_off_host(3);
+        job.expect_within(secs(1), "the lost host is removed", |job| members(job) == WIDE - 1);
+    });
+}
+
 /// An open bug: journal/bugs/starved-host-removed-from-a-wide-fleet.md.
 #[test]
 #[should_panic(expected = "a healthy host is removed")]

@@ -31,7 +31,7 @@ const MANY_HOSTS: usize = 8;
 const LONGEST_SUDDEN_DELAY: Duration = ms(2_000);
 /// Up to this many hosts all have links to each other, so a false removal among them costs few handshakes, and less than
 /// waiting for a lost host does. They go without the first part of the slack: it begins where delays near the failure timeout.
-const NARROW_FLEET: usize = 48;
+pub const NARROW_FLEET: usize = 48;
 const NARROW_FLEETS_DISCOUNT: Duration = ms(500);
 /// Whatever held this coordinator up may have held up hosts too. So a backlog counts for twice as long as it was, up to this.
 const BACKLOG_LINGERS: Duration = ms(200);

@@ -9,6 +9,7 @@ use crate::coordinator::membership::failure_timeout::{FALSE_SUSPICION, FailureTi
 use crate::coordinator::membership::verdict::Verdict;
 use crate::coordinator::shared::limits::{OWN_SILENCE, SELF_DOUBT};
 use crate::coordinator::shared::members::Census;
+use crate::coordinator::shared::overload::NARROW_FLEET;
 use crate::membership::{Membership, Proposal};
 use crate::message::{Cadence, Heartbeat};
 use crate::removal::RemovalCause;
@@ -17,9 +18,15 @@ use crate::{HostId, Serial, Time, WorkerId};
 /// A member's host that is heard again after this long gets more patience, since it has come halfway to its removal.
 const LONG_SILENCE: Duration = ms(175);
 
+/// In a wide fleet, every host has for so long the patience that one has earned. Starvation moves from machine to machine,
+/// some machine is nearly always starved, and a false removal there costs hundreds of handshakes.
+const SHARED_FOR: Duration = ms(30_000);
+
 #[derive(Clone, Debug, Default)]
 pub struct Silences {
     patience: FailureTimeout,
+    /// What hosts of a wide fleet have earned, and when. Each is shorter and newer than the one before.
+    shared_patience: Vec<(Time, Duration)>,
     most_silent_since: Option<Time>,
     last_heard: Option<Time>,
     /// When silences were last judged.
@@ -40,7 +47,12 @@ impl Silences {
             _ => (silence >= FALSE_SUSPICION && reputations.get(whole(host)).is_some()).then_some(2 * silence),
         };
         if let Some(earned) = earned {
-            reputations.raise_patience(cx.now, host, earned.min(OWN_SILENCE));
+            let earned = earned.min(OWN_SILENCE);
+            reputations.raise_patience(cx.now, host, earned);
+            if cx.job.membership.hosts.len() > NARROW_FLEET {
+                self.shared_patience.retain(|(_, earlier)| *earlier > earned);
+                self.shared_patience.push((cx.now, earned));
+            }
         }
     }
 
@@ -104,9 +116,11 @@ impl Silences {
             return false;
         }
 
+        self.shared_patience.retain(|(at, _)| cx.since(*at) < SHARED_FOR);
+        let shared = self.shared_patience.first().map(|(_, patience)| *patience);
         let mut is_any_suspected = false;
         for (crew, peer) in peers() {
-            let earned = reputations.get(whole(crew.host.id)).map(|reputation| reputation.patience);
+            let earned = reputations.get(whole(crew.host.id)).map(|reputation| reputation.patience).max(shared);
             let patience = usual.max(earned.unwrap_or_default() + cx.fleet.slack()).min(longest);
             let silence = cx.since(peer.heard);
             if judges_hosts && let Some(verdict) = Verdict::of(RemovalCause::Silent, silence, patience) {
