@@ -47,6 +47,27 @@ A change was switched off in alternate steps of one run where that is possible, 
 
 The first row needs PyTorch 2.10. Its parts have no figures by themselves. Other tensors, such as subclasses and sparse ones, take the Python path as before.
 
+## The search for averages
+With 24 PyTorch workers, a joiner held the fleet up for about 80 ms in each of its first 16 steps, and so did the job's start. Its survey gave hundreds of pairs of samples to `is_averaging`, which makes some 150 calls of NumPy for each.
+In later steps the same calls took 8 ms, on cold caches.
+
+Both of its tests demand that the tensor's move lies nearly in one plane with its old value and the weights. That is now tested first, in Rust, with twice their tolerance, so no verdict changes.
+
+| one run of 46 s each, with three losses and joins, on a quiet machine | goodput | median calm step, ms | a tenth of the calm steps take over, ms |
+| --- | --- | --- | --- |
+| without the first test | 0.759 | 376 | 452 |
+| with it | 0.805 | 367 | 375 |
+
+A calm step's other 67 ms are 6 of jitter, 2 of waking, 8 from the last gradient to `apply`, and about 51 in the worker. By a profile on a busier machine, those have these shares:
+
+| work | share | why it stays |
+| --- | --- | --- |
+| The stand-in's 30 backward passes, with the hooks and the copy | 36% | Without any hook they take 13.7 ms, and with two empty ones 15.0. |
+| Flattening and hashing the state | 21% | PyTorch's storages [can't be watched](watching-the-state.md). The closing hash already runs beside the last round. |
+| New tensors for the results, and the copy | 13% | Keeping them from step to step would save about 3 ms, but the search for averages would then follow 400 more tensors. It was not built. |
+| The guard | 11% | As below. |
+| The checks of the gradients | 8% | They could run beside the last round, but the closing hash fills that time. |
+
 ## What failed
 - **Taking over a gradient's memory from 1 MiB on** had been meant as a gain, and was a large loss on a model that it had not been tried on. With tensors of 4 MiB a step had 32,000 page faults and took 186 ms,
   against 3,700 and 108 ms with the limit at 32 MiB. The likely cause is that glibc trims its heap once all gradients are freed together. From 32 MiB on it always maps new memory, so there the gain doesn't depend on luck.

@@ -20,7 +20,7 @@ from torch.optim import swa_utils
 import instep
 import instep.torch
 from in_process import run_here
-from instep.torch._checks import unsaved_averages
+from instep.torch._checks import is_average, unsaved_averages
 
 STEPS = 8
 
@@ -518,3 +518,23 @@ def test_an_old_tensor_that_gets_memory_for_an_average_is_found_in_the_first_ste
 
     with pytest.raises(instep.UsageError, match=r"an average of 4\.1\.weight"):
         run(model, torch.optim.AdamW(model.parameters()), before, 16)
+
+
+def test_the_quick_first_test_lets_every_average_through_and_few_other_tensors():
+    random, reported = np.random.default_rng(1), 0
+    for _ in range(3000):
+        size = random.choice([8, 64])
+        first, old, noise = random.normal(size=(3, size))
+        weights = list(first + np.cumsum(random.normal(size=(3, size)), axis=0) * 10 ** random.uniform(-5, 0))
+        old = random.choice([0, 1]) * first + old * 10 ** random.uniform(-4, 0)
+        rate = 10 ** random.uniform(-5, 0)
+        new = old * random.choice([1, 1 - rate]) + rate * weights[random.choice([1, 2])]
+        new += noise * np.linalg.norm(new - old) * 10 ** random.uniform(-6, -1)
+        old, new = (each.astype(np.float32).astype(np.float64) for each in (old, new))
+        in_full = is_average._moves_towards(old, new, weights)
+        in_full |= is_average._add_the_weights(old[None], new[None], weights)[0]
+        assert is_average.is_averaging(old, new, weights) == in_full
+        reported += in_full
+    assert 500 < reported < 2500
+    olds, news = random.normal(size=(2, 100, 64))
+    assert is_average._mixes(olds, news, list(random.normal(size=(3, 64)))) == []
