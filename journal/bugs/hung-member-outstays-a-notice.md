@@ -1,6 +1,6 @@
 # A hung member kept its host beyond 25 s of a notice
 
-Status: limit. It is fixed for a member that is blocked. What is left is a limit.
+Status: limit. It is fixed for a member that is blocked, and for one that others wait for. What is left is a limit.
 
 **How it showed.** A job with a store had one member, which hung in step 9. Its host got SIGTERM, and was still there 25 s later. The same held if all members hung, since nobody is removed then.
 
@@ -20,7 +20,11 @@ A member is killed 20 s after the notice if it has shown none for 10 s, has been
 | Processor time alone | It would kill a loop that sleeps between retries, or waits for a slow download. |
 | The same signs without a notice | A loop that waits for a debugger or a remote evaluation would be killed on a machine that was not about to go. |
 
-**The limit.** A hang that spins, as a GPU call does, or that sleeps for ever, looks like a long step. Its host stays until the worker is removed or the machine is taken.
+**A member that others wait for.** A hung GPU call spins, so only a removal gets it killed. But the leader spared a late member if `--min-workers` needed it, if most members were still computing, and for longer in its first step.
+None of that helps with a member that is about to go anyway. So one that has had a notice is now removed once another member has waited for it for 12 s, or for the limit for a late member (`failure_detector/noticed.rs`). Its host kills it 20 s after the notice.
+The price is that step, if it would have ended before the provider's deadline and the job has no other worker for it. An excused member, and a wait in `flush` or `commit`, don't count. The last two scripts of `lateness.rs` show both sides.
+
+**The limit.** If no other member has finished the step, a hang that spins, or that sleeps for ever, looks like a long step. Its host stays until the worker is removed or the machine is taken.
 In the other direction, a healthy member that waits in complete silence for another machine, for 10 s and three steps' time, looks like a deadlock. Its step is aborted, where 759261fb would have waited.
 No rule can both leave within 25 s and finish a step that takes longer.
 

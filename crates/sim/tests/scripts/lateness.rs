@@ -153,3 +153,30 @@ fn a_member_that_waits_in_commit_beside_members_that_advance_is_not_late() {
         assert!(!job.has_logged(REMOVED_AS_LATE));
     });
 }
+
+#[test]
+fn a_member_in_a_long_call_is_removed_in_time_after_its_notice_although_the_job_needs_it() {
+    Setup { hosts: 2, late_hosts: 1, min_workers: 2, store: true, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.make_slow_once(1, 0, secs(200));
+        job.run_for(secs(5));
+        job.expect_throughout(secs(20), "it stays while it has no notice", |job| job.ledger().membership.len() == 2);
+        job.give_notice(1);
+        job.expect_throughout(secs(11), "it may yet finish", |job| job.ledger().membership.len() == 2);
+        job.expect_within(secs(3), "it is removed", |job| job.ledger().membership.len() == 1);
+        job.start_host(2);
+        job.run_steps(3);
+    });
+}
+
+#[test]
+fn a_notice_removes_nobody_from_a_step_that_is_long_for_all() {
+    Setup { hosts: 2, min_workers: 2, store: true, steady: true, ..Setup::default() }.play(|job| {
+        job.run_steps(5);
+        job.run_into_next_step();
+        (0..2).for_each(|host| job.make_slow_once(host, 0, secs(40)));
+        job.run_for(secs(5));
+        job.give_notice(1);
+        job.expect_throughout(secs(30), "both stay", |job| job.ledger().membership.len() == 2);
+    });
+}

@@ -38,6 +38,9 @@ pub const RETURNING: (u32, Duration) = (2, ms(30_000));
 pub const SWAP_AFTER: Duration = ms(60_000);
 /// Each swap doubles that, at most so many times.
 pub const MOST_SWAP_DOUBLINGS: u32 = 8;
+/// How long a member with a notice may keep others waiting, even if the job can't go on without it. Its host then has the
+/// time to kill it and be out within 25 s.
+pub const AFTER_A_NOTICE: Duration = ms(12_000);
 /// The least time that members whose loops have ended wait for the others.
 pub const AT_THE_END: Duration = ms(10_000);
 /// Stragglers and hosts with thin lines are let go if the job is this many times as quick without them.
@@ -71,6 +74,7 @@ mod tests {
             ("a joiner's first step", vec![s(RETURNING.1), times(RETURNING.0)]),
             ("a first step with", vec![s(GRACE_OF_MAJORITY), s(GRACE_OF_MINORITY)]),
             ("a step that nobody finishes", vec![s(SWAP_AFTER), times(MOST_SWAP_DOUBLINGS)]),
+            ("a late member with a notice", vec![s(AFTER_A_NOTICE)]),
             ("a loop that goes on", vec![s(AT_THE_END)]),
             ("a step with stragglers", vec![format!("{GAIN} times")]),
             ("a split fleet", vec![s(SPLIT.usual), s(SPLIT.cap)]),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::noticed::has_notice;
 use super::reputation::{Reputation, Reputations};
 use crate::audit::{Duty, time_to_hash};
 use crate::clock::ms;
@@ -354,7 +355,7 @@ fn is_rank_0(cx: &Context, worker: WorkerId) -> bool {
 }
 
 /// What each member was doing, by the last heartbeats.
-fn activities<'a>(cx: &'a Context) -> impl Iterator<Item = (WorkerId, Activity)> + 'a {
+pub fn activities<'a>(cx: &'a Context) -> impl Iterator<Item = (WorkerId, Activity)> + 'a {
     let hands = &cx.job.assignment.by_rank;
     let has_samples = hands.iter().any(|hand| !hand.is_empty());
     let members = cx.job.membership.hosts.iter().flat_map(|crew| reported_activities(cx, crew));
@@ -382,14 +383,11 @@ fn reported_activities<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Itera
 
 /// Whether a member that has been told to leave waits for others in the open attempt.
 fn is_any_waiting_to_leave(cx: &Context) -> bool {
-    waiting(cx).any(|worker| {
-        let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
-        roster.is_some_and(|roster| roster.going.contains(&worker.serial))
-    })
+    waiting(cx).any(|worker| has_notice(cx, worker))
 }
 
 /// The members of a crew that waited in a `flush` or a `commit`, by the last heartbeat.
-fn flushing<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = WorkerId> + 'a {
+pub fn flushing<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = WorkerId> + 'a {
     let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat);
     crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.flushing.contains(&worker.serial)))
 }

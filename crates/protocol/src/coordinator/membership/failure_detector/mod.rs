@@ -4,6 +4,7 @@
 
 mod ended_loops;
 mod lateness;
+mod noticed;
 mod reputation;
 mod silence;
 pub mod unanswered_snapshot;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use self::ended_loops::{EndedLoops, add_resting};
 use self::lateness::LateMembers;
 pub use self::lateness::is_takeover;
+use self::noticed::NoticedMembers;
 use self::reputation::Reputations;
 pub use self::reputation::whole;
 use self::silence::Silences;
@@ -39,6 +41,7 @@ pub struct FailureDetector {
     reputations: Reputations,
     silences: Silences,
     late: LateMembers,
+    noticed: NoticedMembers,
     ended_loops: EndedLoops,
     /// When the first of the losses in hand was found, when the last was, and how many they are.
     gathering: Option<(Time, Time, usize)>,
@@ -140,10 +143,12 @@ impl FailureDetector {
         if census.is_excused {
             self.late.restart_timers(cx);
             self.ended_loops = EndedLoops::default();
+            self.noticed = NoticedMembers::default();
         }
         self.late.add_late(cx, &mut self.reputations, census, &mut proposal, &mut blamed);
         self.late.add_stuck(cx, &mut self.reputations, &mut proposal, &mut blamed);
         self.late.add_outlasting_idle(cx, &self.reputations, &mut proposal, &mut blamed);
+        self.noticed.add_outstaying(cx, &self.late, &mut proposal);
         self.ended_loops.add_stuck_after_stop(cx, &self.late, census, &mut proposal);
         add_resting(cx, census, &mut proposal);
 
