@@ -92,6 +92,24 @@ def test_a_hung_member_does_not_keep_its_host_beyond_25_seconds_of_a_notice(clus
     assert host.wait() == 0 and cluster.status()["committed"] == 8
 
 
+def sleep_in_step_9_if(hangs):
+    with instep.join({}, id, batch=1) as job:
+        for step in job.steps():
+            if step.number == 9 and hangs:
+                log("hangs")
+                time.sleep(600)
+            step.advance()
+
+
+def test_nor_does_one_that_seems_to_work_while_another_waits_although_the_job_needs_both(cluster):
+    cluster.coordinator(store=cluster.store(), min_workers=2)
+    host, _ = [cluster.host(sleep_in_step_9_if, args={"hangs": hangs}) for hangs in (True, False)]
+    cluster.wait_events("hangs")
+    host.terminate()
+    wait_until(lambda: not host.running, "the host to leave", timeout=25)
+    assert host.wait() == 0 and cluster.status()["committed"] == 8
+
+
 def wait_for_a_child_in_step_9():
     with instep.join({}, id, batch=1) as job:
         for step in job.steps():
