@@ -97,6 +97,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The time of a takeover](takeover-time.md)
 - [How long the tests take](test-time.md)
 - [Tests that ask for no pace](tests-without-a-pace.md)
+- [The main job's last milliseconds](the-last-milliseconds.md)
 - [A host with a thin line](thin-lines.md)
 - [A thousand hosts](thousand-hosts.md)
 - [Token files in a bucket](token-files.md)

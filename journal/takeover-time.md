@@ -40,7 +40,7 @@ A gap is the report's stall plus the median step, which was 346 to 356 ms before
 | the leader is killed | 1.23, 1.30; 1.19, 3.11; 1.61, 1.36 | 1.33 | 0.58, 0.76; 0.79, 0.90; 0.55, 0.70 | **0.73** |
 | it vanishes | 1.39, 1.37; 1.04, 1.35; 3.24, 1.39 | 1.38 | 1.20, 3.02; 1.01, 1.40; 1.17, 1.12 | **1.19** |
 
-The three gaps of 3 s were [etcd's elections](#when-etcds-leader-is-lost-too). Nothing was measured with 100 kept steps, on which no takeover [waits any more](long-listings.md).
+The three gaps of 3 s were [etcd's elections](#when-etcds-leader-is-lost-too). That section also has a run with 100 kept steps, on which no takeover [waits any more](long-listings.md).
 
 What is left:
 - The standby's margin counts the last takeover as a late pulse, four times over. That protects a successor that is slow to begin, and it matters only if leaders are lost within seconds of each other.
@@ -53,6 +53,16 @@ which counted as 0.5 to 0.75 s late, so the patience grew by four times that. Th
 
 Now the time that a standby's own slow read took counts only once the ledger moves again, which shows that the leader is alive. A slow etcd under a live leader gets the same margin as before, one pulse later.
 The patience still begins at that answer, since the pulse may be new. So such a takeover costs the election on top. An etcd on other machines avoids it.
+
+These drills had 4 hosts of 2 workers with the main job's pace and store, and a leader that vanished every 7 to 8 s. The machine had a load of 30 to 50 on 32 cores, and each row is one run.
+
+| seconds between steps | takeovers | least | median | most |
+| --- | --- | --- | --- | --- |
+| before | 10 | 0.91 | 1.04 | 2.74. The three longest ended only because the machine came back |
+| after | 15 | 0.88 | 1.16 | 1.86 |
+| after, with 100 kept steps, one in three, and steps of 1 MiB | 12 | 0.87 | 1.47 | 2.29 |
+
+The last row includes the steps' waits for their kept snapshots, which were not told apart. **The aim of 0.8 s is missed in both.** The standby claims the office after 570 to 690 ms as a rule, so that aim needs half of its patience.
 
 ## A job's first loss
 It still waits 300 ms, where later ones wait 150. Using the silences of the last minute for the first loss too would remove a host at its first stall of 150 to 300 ms, and the main job's healthy hosts [have such stalls](failure-detector.md#a-shorter-timeout). So it was left alone.
