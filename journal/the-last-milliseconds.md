@@ -15,7 +15,7 @@ A goodput of 0.94 is a mean step of 319.1 ms. These parts are from time marks in
 | 2.1; 5.0; 1.5 | The last local sum; the last round's exchange; the votes and the release. |
 | 2.9 | Losses. The job's first cost 295 ms, and the others 63 and 3. |
 | 0.5 | The job's first five steps. |
-| 0.0 | Joins. No snapshot showed either: 95% of the calm steps took at most 325 ms. |
+| 0.0 | Joins. Snapshots were not marked, but 95% of the calm steps took at most 325 ms. |
 
 So even a job without faults gets 0.937, and no part of a calm step is large.
 
@@ -42,7 +42,7 @@ These are the losses for which the survivors were already waiting, in one run of
 | All three | 11 to 19 | 49 to 68, median 57 | |
 | All but keeping the local sums of finished stripes | 9 to 19 | 52 to 64, median 54 | Taken out again. It would hold up to 8 MiB in each lane. |
 | All but giving successive rounds to successive owners | 12 to 16 | 48 to 52, median 52 | Taken out again. |
-| All but carrying a step without protecting the state again | 14 to 21 | 46 to 54, median 50 | Kept. It halves the workers' part, and its cost grows with the state. **The step did not end sooner.** |
+| All but carrying a step without protecting the state again | 14 to 21 | 46 to 54, median 50 | Kept. The protection was about half of the workers' part, and its cost grows with the state. **The step did not end sooner.** |
 | All three, with parts of 128 KiB in place of 64 | 11 to 17 | 44 to 54, median 52 | Not built. |
 
 24 hosts with one worker each have no local sums, and also take 49 to 61 ms. So the time is that of one lane which moves 16 MB through TLS and the kernel, and only fewer passes over those bytes would shorten it.
