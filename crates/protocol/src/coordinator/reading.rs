@@ -130,7 +130,7 @@ impl Coordinator {
 
         let is_fresh = watch.has_read() && self.stale_pages == 0;
         self.stale_pages = self.stale_pages.saturating_sub(1);
-        if watch.handle_page(&self.cx, &page) {
+        if watch.handle_page(&self.cx, &page, self.last_read) {
             self.cx.has_seen_job_led |= is_fresh && self.cx.job.job.is_some() && !self.cx.job.recovering;
         }
         let expects_office = watch.expects_office(&self.cx);
