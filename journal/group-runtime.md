@@ -45,6 +45,7 @@ The end of an evaluation is none either: a process may get there with an error w
 
 ## What failed
 - The launcher first ended a group only on a failure, or on an exit while the head was in a step. A script that hides the head's `kill -9` passed both, and the followers spun for good. The status page now has a bit for each process that is in the loop.
+- A follower under a script outlived its agent if it was stuck in a collective. It can't share the head's socket to the agent, which would then not show the head's death. So it kills itself 5 s after the head has hung up, unless one of its calls has failed for that, or it is past the loop and the head has ended well.
 - A test of a paused process waited in vain under `--patience 60`, which also covers silence. It now excuses the group for lateness, so that only silence can remove it.
 
 ## The room for slices
@@ -90,5 +91,4 @@ The next thing to try is one order for `apply`, the reading of the state and all
 - A group carries its gradients into a new attempt only at its next meeting, so that step's rounds begin later.
 - The last process to submit combines all K copies of a whole tensor. Large tensors belong in parts.
 - PyTorch's store listens on every interface, although its address is loopback.
-- A follower under a wrapper script does not die with its agent, as the head does. It ends at its next meeting, or when its collective fails.
 - The stand-ins in Python form no groups.

@@ -133,6 +133,34 @@ def test_a_group_under_scripts_is_started_again(cluster, victim):
     check_is_replaced(cluster, host)
 
 
+def stay_in_a_step():
+    with instep.join({}, id, batch=1) as job:
+        for _ in job.steps():
+            log("stuck")
+            time.sleep(90)
+
+
+def test_no_process_under_a_script_outlives_its_agent(cluster):
+    host = cluster.host(["sh", "-c", '"$@"; true', "sh", *command_for(stay_in_a_step, {})], processes=3)
+    stuck = cluster.wait_events("stuck", 3)
+    os.kill(host.pid, signal.SIGKILL)
+    wait_until(lambda: all(is_gone(each.pid) for each in stuck), "the processes to end", 60)
+
+
+def work_after_the_loop():
+    job = instep.join({}, id, batch=1)
+    for step in job.steps(2):
+        step.advance()
+    job.close()
+    time.sleep(7 * job.process)
+    log("done")
+
+
+def test_a_follower_may_outlast_a_head_that_has_ended_well(cluster):
+    cluster.finish(cluster.host(work_after_the_loop, processes=2))
+    assert len(cluster.events("done")) == 2
+
+
 @pytest.mark.parametrize("victim", [0, 1])
 def test_a_paused_process_is_not_hidden_by_busy_ones_and_its_group_catches_up(cluster, victim):
     host, other = start(cluster, {"victim": victim, "where": "forward", "how": "pause", "spins": True}, 0, None)

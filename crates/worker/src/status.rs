@@ -76,9 +76,9 @@ impl StatusPage {
     }
 
     /// A group has one page. Any process may note a mistake in it, but its phase and its exit code are the head's.
-    pub(crate) fn open_in_follower(file: OwnedFd, process: usize) -> io::Result<()> {
+    pub(crate) fn open_in_follower(file: OwnedFd, process: usize) -> io::Result<Arc<Self>> {
         PROCESS.store(process, SeqCst);
-        Self::map(file).map(drop)
+        Self::map(file)
     }
 
     fn map(file: OwnedFd) -> io::Result<Arc<Self>> {

@@ -366,6 +366,11 @@ impl Group {
         sockets::with_event(&self.peers, PollFlags::RDHUP, time).first().map_or(Ok(()), |peer| Err(self.lose(*peer)))
     }
 
+    /// Whether a peer has hung up, and no call of this process has failed for that yet. Any thread may call it.
+    pub(super) fn has_unnoticed_hang_up(&self) -> bool {
+        self.broken.get().is_none() && !sockets::with_event(&self.peers, PollFlags::RDHUP, Duration::ZERO).is_empty()
+    }
+
     /// `peer` is an index into the peers.
     fn lose(&self, peer: usize) -> Error {
         let lost = if self.process() == 0 { format!("process {}", peer + 1) } else { "another process".into() };

@@ -164,8 +164,8 @@ impl<R: Replica> Local<R> {
             Order::Attach(worker) => {
                 let [heap, arena, status] = files.try_into().map_err(|_| misplaced())?;
                 let (heap, arena) = map_shared(heap, arena)?;
-                StatusPage::open_in_follower(status, self.group.process()).map_err(|_| misplaced())?;
-                let _pulse = Pulse::of_follower(self.group, arena.clone())?;
+                let status = StatusPage::open_in_follower(status, self.group.process()).map_err(|_| misplaced())?;
+                let _pulse = Pulse::of_follower(self.group, arena.clone(), status)?;
                 self.attachment.get_or_init(|| Attachment { worker, heap, arena, _pulse });
                 Ok(Vec::new())
             }

@@ -1,29 +1,42 @@
 //! The thread that each process of a group has while it is in a job. It works while the loop is stuck in a collective.
 //!
-//! A follower's beats, and passes its notice on. The head's takes that notice, tells the agent of excuses, and takes the
-//! worker out of the job as soon as a follower has hung up.
+//! A follower's beats, passes its notice on, and ends a process that is stuck without its head. The head's takes that
+//! notice, tells the agent of excuses, and takes the worker out of the job as soon as a follower has hung up.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
 use instep_protocol::local::ToAgent;
 
 use super::Group;
-use crate::link::{BEAT, Voice};
+use crate::link::{BEAT, Voice, die};
 use crate::shm::Arena;
 use crate::status::StatusPage;
 use crate::{Error, notice};
+
+/// The launcher ends the rest of a group sooner, but it may be gone, and can't find a process whose script has ended.
+const WITHOUT_HEAD: Duration = Duration::from_secs(5);
 
 /// The thread ends soon after this is dropped.
 pub struct Pulse(Arc<AtomicBool>);
 
 impl Pulse {
-    pub fn of_follower(group: &'static Group, arena: Arc<Arena>) -> Result<Self, Error> {
+    pub fn of_follower(group: &'static Group, arena: Arc<Arena>, status: Arc<StatusPage>) -> Result<Self, Error> {
+        let mut alone = Duration::ZERO;
         Self::start(move || {
             arena.header().followers[group.process() - 1].beat.fetch_add(1, Relaxed);
             share_notice(group);
             std::thread::sleep(BEAT);
+            // Work after the loop may outlast a head that has ended well.
+            if group.has_unnoticed_hang_up() && (status.is_in_loop(group.process() as u32) || !status.has_ended_well())
+            {
+                alone += BEAT;
+            }
+            if alone >= WITHOUT_HEAD {
+                die(&format!("process 0 of this worker is gone, and so is process {}", group.process()));
+            }
             true
         })
     }
