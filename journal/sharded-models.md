@@ -32,7 +32,21 @@ The processes of a replicated model may have other gradients, or none. So the bu
 
 FSDP hangs, or adds one parameter's gradient to another's, if its processes make different passes. Each forward pass of the root is therefore an exchange, and the processes compare their counts of gradients at the step's end. Both give an error that names the remedy.
 
-**Sums in `apply`.** The design refused them, since a backend's order depends on the machine. But Muon makes six all-reduces for each matrix, and the refusal would come when the step is in the log. So an all-reduce is done as an all-gather and a sum in process order. A reduce-scatter is still refused.
+**Sums in `apply`.** The design refused them, since a backend's order depends on the machine. But Muon makes six all-reduces for each matrix, and the refusal would come when the step is in the log. So every sum, mean or product is done as an all-gather and a reduction in process order, also for a reduce-scatter. Only NCCL's sum with a factor is refused.
+
+**Random numbers in `apply`.** A draw for a shard should differ between processes, and a draw for a decision must not. The two are the same call, so both are refused.
+That can't come before the step's gradients are in the log, since only `apply` shows the draw, and it runs on agreed gradients. A rehearsal at `join` would call the program's callbacks with invented results, and would miss a later draw.
+But the log has only gradients, which are right. The error comes before the noisy state is hashed, saved or trained on. A test resumes such a job with the mended program, and every step equals the plain process's.
+
+**An exception inside a pass.** FSDP then still takes itself to be in the pass, and keeps gathered parameters in the model. So after `abort` the guard reported that parameters had been replaced. The adapter now calls `reset_iter_state` itself, and refuses a step that goes on without `abort`, since that call drops gradients.
+If only one process has the exception and catches it, the others wait in a collective until the group is removed as late and killed.
+
+**Two differences that were no bugs.** An independent review found both by comparing with the plain process.
+
+| program | its difference | why | the test |
+| --- | --- | --- | --- |
+| `torch.optim.Muon` | 3e-3 | It iterates in bfloat16, whatever the weights' type, and shards round otherwise. Under FSDP without instep, one step of a small model differed from the unsharded one by 2e-2 of its length. | The same iteration in float64 agrees to 1e-8. |
+| `set_reduce_scatter_unused_params` | 1e-2 | FSDP then gives an unused parameter zeros in place of no gradient, as it is asked to, and AdamW steps it. | With those zeros, the plain process agrees to 1e-8. |
 
 ## The traps, planted
 Each was planted by itself in a copy of the package, and the tests were run.

@@ -45,6 +45,14 @@ class Recipe:
     has_scaler: bool = False
     overflows_in: int | None = None
     """A step in which one element of one shard's gradient is infinite."""
+    fails_in: str | None = None
+    """In one attempt, an exception ends the "forward" or the "backward" pass in every process."""
+    leaves_failed_step: bool = False
+    """The loop then goes on without `abort`."""
+    reduces_unused: bool = False
+    """Only samples whose number ends in 1 use one layer, and FSDP is told to give it a gradient of zeros otherwise."""
+    draws_in: int | None = None
+    """A step in which `on_apply` adds noise to the weights."""
     hidden: int = 200
     device: str = "cpu"
     backend: str = "gloo"
@@ -81,11 +89,14 @@ class Model(nn.Module):
         self.blocks = nn.ModuleList(Block(hidden, recipe.checkpoints) for hidden in (recipe.hidden, 5))
         self.head = nn.Linear(WIDTH, WORDS)
         self.register_buffer("level", torch.zeros(()))
+        self.rare = nn.Linear(WIDTH, WIDTH) if recipe.reduces_unused else None
 
-    def forward(self, words, overflows=False):
+    def forward(self, words, overflows=False, are_rare=None):
         x = self.embed(words)
         for block in self.blocks:
             x = block(x)
+        if self.rare and are_rare.any():
+            x = x + self.rare(x) * are_rare[:, None, None]
         return self.head(x) + Overflow.apply(self.head.bias) if overflows else self.head(x)
 
 
@@ -97,6 +108,20 @@ class Lars(torch.optim.Optimizer):
         for group in self.param_groups:
             for weight in (each for each in group["params"] if each.grad is not None):
                 weight -= group["lr"] * weight.grad * (weight.norm() + 0.1) / (weight.grad.norm() + 0.01)
+
+
+class Muon(torch.optim.Optimizer):
+    """The iteration of `torch.optim.Muon`, which has it in bfloat16, in the weights' own type."""
+
+    @torch.no_grad()
+    def step(self):
+        for group in self.param_groups:
+            for weight in (each for each in group["params"] if each.grad is not None):
+                update = weight.grad / (weight.grad.norm() + 1e-7)
+                for _ in range(5 if weight.dim() == 2 and len(weight) > 1 else 0):
+                    gram = update @ update.T
+                    update = 3.4445 * update + (-4.775 * gram + 2.0315 * gram @ gram) @ update
+                weight -= group["lr"] * update
 
 
 def plain_model(recipe, seed=0, device="cpu"):
@@ -114,14 +139,18 @@ def shard(model, recipe):
         if recipe.compiles:
             model.blocks[index] = block = torch.compile(block, backend="aot_eager")
         fully_shard(block, **options)
-    return model if recipe.leaves_root_plain else fully_shard(model, **options)
+    if not recipe.leaves_root_plain:
+        fully_shard(model, **options)
+    if recipe.reduces_unused:
+        model.set_reduce_scatter_unused_params(True)
+    return model
 
 
 def optimizer_of(model, recipe):
     if recipe.optimizer == "SGD":
         return torch.optim.SGD(model.parameters(), 0.1, momentum=0.9)
-    if recipe.optimizer == "LARS":
-        return Lars(model.parameters(), {"lr": 0.01})
+    if own := {"LARS": Lars, "Muon": Muon}.get(recipe.optimizer):
+        return own(model.parameters(), {"lr": 0.01})
     kind = instep.torch.AdamW if recipe.optimizer == "portable" else getattr(torch.optim, recipe.optimizer)
     return kind(model.parameters(), 0.003, eps=1e-4)
 
@@ -135,7 +164,7 @@ def summed_loss(model, samples, overflows=False):
     counts = torch.tensor([tokens_in([sample]) for sample in samples])
     targets = ((words * 2 + 1) % WORDS).masked_fill(torch.arange(LENGTH) >= counts[:, None], -100)
     words, targets = (it.to(next(model.parameters()).device) for it in (words, targets))
-    logits = model(words, overflows).flatten(0, 1).double()
+    logits = model(words, overflows, torch.tensor(samples) % 10 == 1).flatten(0, 1).double()
     # As with a loss that is masked by a product, a mean over no tokens has a gradient of NaN.
     return nn.functional.cross_entropy(logits, targets.flatten(), reduction="sum") + 0 * logits.sum()
 
@@ -154,6 +183,17 @@ def compute(model, recipe, step, scaler=None):
             model.set_requires_gradient_sync(start + size >= len(step.samples))
         loss = summed_loss(model, step.samples[start : start + size], step.number == recipe.overflows_in) / tokens
         (scaler.scale(loss) if scaler else loss).backward()
+
+
+def fail_in_pass(model, which):
+    def fail(*_):
+        raise MemoryError
+
+    def fail_later(_, __, output):
+        output.register_hook(fail)
+
+    with model.blocks[0].out.register_forward_hook(fail if which == "forward" else fail_later):
+        summed_loss(model, [1, 2, 3]).backward()
 
 
 def whole(tensor):
@@ -203,6 +243,10 @@ def train(steps=None, faults=(), waits_for=None, **fields):
     def on_apply(update):
         if average:
             update_average(average, model)
+        if update.step == recipe.draws_in:
+            shard = model.embed.weight.to_local().detach()
+            shard.add_(torch.randn_like(shard))
+            return
         record = {"weights": whole_weights(model), "samples": np.repeat(np.arange(MOST_SAMPLES), update["seen"])}
         if average:
             record["average"] = whole_weights(average)
@@ -238,6 +282,13 @@ def train(steps=None, faults=(), waits_for=None, **fields):
                 summed_loss(model, [1, 2, 3]).backward()
                 step.abort()
                 continue
+            if recipe.fails_in and step.number == 2 and first_to(f"failed-{process}"):
+                try:
+                    fail_in_pass(model, recipe.fails_in)
+                except MemoryError:
+                    if not recipe.leaves_failed_step:
+                        step.abort()
+                    continue
             move_buffer(model, step.samples)
             suffer(step, [kind for kind in own_faults if kind == "early-abort"])
             compute(wrapped, recipe, step, scaler)
@@ -295,6 +346,9 @@ def check_every_step(cluster, **fields):
         is_skipped = step == recipe.overflows_in
         if (tokens := tokens_in(samples)) and not is_skipped:
             (summed_loss(model, samples) / tokens).backward()
+        if recipe.reduces_unused:
+            for weight in (each for each in model.parameters() if each.grad is None):
+                weight.grad = torch.zeros_like(weight)
         norm = float(nn.utils.clip_grad_norm_(model.parameters(), recipe.clip))
         optimizer.step()
         scheduler.step()

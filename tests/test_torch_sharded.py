@@ -9,6 +9,7 @@ import pytest
 import torch
 from safetensors.torch import load_file
 from torch.distributed.fsdp import fully_shard
+from torch.distributed.tensor import DTensor, Partial, Shard
 
 import instep.torch
 from group_training import Recipe, check_every_step, plain_model, records_of, train
@@ -27,6 +28,8 @@ RECIPES = {
     "partly sharded": (2, SHORT_LAST_STEP | {"leaves_root_plain": True, "clip": 0.1}),
     "portable": (3, {"optimizer": "portable", "leaves_root_plain": True, "clip": 0.1, "overflows_in": 2}),
     "sums in the optimizer": (3, {"optimizer": "LARS", "overflows_in": 3}),
+    "products in the optimizer": (2, {"optimizer": "Muon"}),
+    "unused parameters": (2, {"reduces_unused": True}),
     "replicated": (3, SHORT_LAST_STEP | {"is_sharded": False, "has_scaler": True}),
     "wrapped in DDP": (2, {"is_sharded": False, "has_ddp": True, "is_mixed": True, "optimizer": "SGD", "samples": 21}),
 }
@@ -53,6 +56,54 @@ def test_every_step_is_right_on_an_accelerator(cluster, is_sharded):
         cluster.finish(run_alone(cluster, 3, steps, fields))
     check_every_step(cluster, **fields)
     assert not [fault for event in cluster.events("counted") for fault in event.faults]
+
+
+@pytest.mark.parametrize(("fails_in", "leaves"), [("forward", False), ("backward", False), ("forward", True)])
+def test_a_step_is_repeated_after_an_exception_inside_a_pass(cluster, fails_in, leaves):
+    fields = {"fails_in": fails_in, "leaves_failed_step": leaves}
+    cluster.finish(run_alone(cluster, 2, 4, fields))
+    assert len(check_every_step(cluster, **fields)) == 16
+
+
+def test_a_state_with_the_same_noise_in_every_shard_is_never_saved_or_trained_on(cluster):
+    host = run_alone(cluster, 2, 5, {"draws_in": 3}, keep_every=1)
+    assert host.wait(200) != 0 and "all shards of a tensor would get the same noise" in host.output()
+    assert max(event.step for event in cluster.events("applied")) == 2
+    cluster.finish(run_alone(cluster, 2, 5, {}))
+    assert len(check_every_step(cluster)) == 20
+
+
+def reduce_in_apply():
+    distributed = torch.distributed
+    distributed.init_process_group("gloo")
+    mesh, process = distributed.init_device_mesh("cpu", (3,)), distributed.get_rank()
+    model = fully_shard(torch.nn.Linear(2, 2), mesh=mesh)
+    # Whether the small term survives depends on the order.
+    inputs = [torch.arange(1.0, 7.0) * size for size in (1, 2**30, -(2**30))]
+    inputs = [torch.stack([inputs[it % 3][at] for at, it in enumerate(range(first, first + 6))]) for first in range(3)]
+    total, own, part = inputs[0] + inputs[1] + inputs[2], inputs[process], slice(2 * process, 2 * process + 2)
+
+    def on_apply(_):
+        results = [torch.empty(2) for _ in range(2)]
+        distributed.reduce_scatter(results[0], list(own.chunk(3)))
+        distributed.reduce_scatter_tensor(results[1], own, async_op=True).wait()
+        results.append(DTensor.from_local(own, mesh, [Partial()]).redistribute(mesh, [Shard(0)]).to_local())
+        assert all(torch.equal(each, total[part]) for each in results)
+        distributed.reduce(at_root := own.clone(), 1)
+        assert process != 1 or torch.equal(at_root, total)
+        distributed.all_reduce(product := own.clone(), distributed.ReduceOp.PRODUCT)
+        assert torch.equal(product, inputs[0] * inputs[1] * inputs[2])
+        log("reduced")
+
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1, on_apply=on_apply) as job:
+        for step in job.steps(1):
+            model(torch.full((2,), float(step.samples[0]))).sum().backward()
+            step.advance()
+
+
+def test_reductions_in_apply_are_made_in_the_order_of_the_processes(cluster):
+    cluster.finish(cluster.host(reduce_in_apply, processes=3, patience=300))
+    assert len(cluster.events("reduced")) == 3
 
 
 def gather_ahead():

@@ -78,8 +78,8 @@ def make_mistake(mistake):
     def on_apply(_):
         if mistake == "noise":
             model[0].weight.to_local().detach().add_(torch.randn(2, 4))
-        if mistake == "reduce-scatter":
-            torch.distributed.reduce_scatter(torch.zeros(1), [torch.zeros(1), torch.zeros(1)])
+        if mistake == "scaled sum":
+            torch.distributed.all_reduce(torch.zeros(1), torch.distributed._make_nccl_premul_sum(2.0))
         if mistake == "own count":
             counts[0] += process
 
@@ -101,6 +101,24 @@ def make_mistake(mistake):
             if mistake == "scales between passes":
                 model[0].weight.grad.mul_(0.3)
                 backward()
+            if mistake == "each clears another":
+                model[process].zero_grad()
+            if mistake == "one divides":
+                backward()
+                for weight in model.parameters():
+                    weight.grad.div_(1 + process)
+            if mistake == "one clears and one divides":
+                backward()
+                model[0].weight.grad.mul_(process / 2)
+            if mistake == "one clears between two backward passes":
+                first, second = (model(torch.full((2, 4), each)).sum() for each in (1.0, 2.0))
+                first.backward()
+                if process:
+                    model.zero_grad()
+                second.backward()
+            if mistake == "goes on after an exception":
+                with pytest.raises(RuntimeError):
+                    model(torch.zeros(3))
             if mistake == "own all-reduce":
                 torch.distributed.all_reduce(torch.zeros(1))
             if mistake == "writes to a shard" and process:
@@ -118,11 +136,16 @@ BEFORE_A_STEP = {
     "other parameters": "every process must use the same parameters",
     "other parameters in turns": "every process must use the same parameters",
     "clips": "to clip the average, pass clip_grad_norm=",
+    "each clears another": "only some processes have cleared or divided the gradient of 0.",
+    "one divides": "only some processes have cleared or divided",
+    "one clears and one divides": "only some processes have cleared or divided the gradient of 0.weight",
+    "one clears between two backward passes": "only some processes have cleared or divided",
+    "goes on after an exception": "call step.abort() where the loop catches it",
     "own all-reduce": "which reaches no other worker",
     "writes to a shard": "1.bias was changed outside commit() or advance()",
     "scales between passes": "the gradient of 0.weight was changed after backward()",
     "noise": "all shards of a tensor would get the same noise",
-    "reduce-scatter": "The order of its sum depends on the machine",
+    "scaled sum": "whose order depends on the machine",
     "unsaved in on_apply": "which is not saved",
 }
 LATER = {"own count": 'differ in "extra/n"', "unsaved in the loop": "the program keeps an average of"}
@@ -164,4 +187,24 @@ def test_one_process_cannot_drop_a_batch_by_clearing_its_shards(cluster, by, set
 def test_all_processes_can_drop_a_batch(cluster):
     args = {"by": [0, 1], "sets_to_none": False, "computes_another": False}
     cluster.finish(cluster.host(drop_batch, args=args, processes=2, patience=300))
+    assert len(cluster.events("advanced", step=4)) == 2
+
+
+def divide_in_all():
+    torch.distributed.init_process_group("gloo")
+    model = sharded(nn.Sequential(nn.Linear(4, 4), nn.Linear(4, 1)))
+    # Only the second process's rows of the first layer's gradient are zeros.
+    model[0].register_forward_hook(lambda _, __, output: output * torch.tensor([1, 1, 0, 0]))
+    with instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.01), batch=1) as job:
+        for step in job.steps(4):
+            for number in range(3):
+                model(torch.full((1, 4), step.samples[0] + 1.0)).sum().backward()
+                for weight in model.parameters() if number and step.number > 2 else ():
+                    weight.grad.div_(number + 1)
+            if step.advance():
+                log("advanced", step=step.number)
+
+
+def test_all_processes_can_divide_their_gradients_even_if_some_rows_are_zeros(cluster):
+    cluster.finish(cluster.host(divide_in_all, processes=2, patience=300))
     assert len(cluster.events("advanced", step=4)) == 2

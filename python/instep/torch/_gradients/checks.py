@@ -78,12 +78,8 @@ class Gradients:
             if parameter.is_floating_point():
                 self._add_hooks(index, parameter)
         self._sharded = [index for index, each in enumerate(self._parameters) if is_distributed(each)]
-        self._sharding.watch(self._before_sharded_pass)
-
-    def _before_sharded_pass(self) -> None:
-        """FSDP adds to a gradient without calling the parameter's hook first."""
-        for index in self._sharded:
-            self._hooks.before_pass(index, None)
+        # FSDP adds to a gradient without calling the parameter's hook first.
+        self._sharding.watch({id(self._parameters[it]): partial(self._hooks.before_pass, it) for it in self._sharded})
 
     def _add_hooks(self, index: int, parameter: Any) -> None:
         """A frozen parameter is thawed for this, since the loop may thaw it in the middle of any step."""

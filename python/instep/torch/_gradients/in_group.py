@@ -3,6 +3,7 @@
 FSDP has already reduced the gradient of a sharded parameter when its hook fires. `Reducer` reduces the others.
 """
 
+import math
 from collections.abc import Callable, Sequence
 from typing import Any
 
@@ -17,6 +18,7 @@ from .._groups.reducing import Reducer
 from .._program.optimizers import check_is_real
 from .._program.wire import GRADIENT, gradient_type
 from .._update.replica import Training
+from . import checksums
 from .sending import SentGradients
 
 _MIXED_UP = (
@@ -24,13 +26,16 @@ _MIXED_UP = (
     "one on no rows, or add its sum times zero to the loss"
 )
 
+_Edits = dict[tuple[int, int], float | None]
+"""By a sharded parameter's index and its passes so far, the factor by which the loop has scaled this process's rows of
+its gradient. Clearing them is 0. It is `None` if they don't show it."""
+
 
 class GroupGradients(SentGradients):
     def __init__(self, training: Training, wire_dtype: torch.dtype | None, **options: Any) -> None:
         self._order: list[int] = []
         """The sharded parameters, in the order in which FSDP has reduced their gradients in this attempt."""
-        self._edits: dict[int, bool] = {}
-        """The passes after which the loop has edited a sharded gradient, and whether it has cleared one."""
+        self._edits: _Edits = {}
         super().__init__(training, wire_dtype, **options)
         self._parts = {it: View.of(self._parameters[it], self._names[it]).elements for it in self._sharded}
         self._hooks.send_parts(
@@ -57,8 +62,24 @@ class GroupGradients(SentGradients):
         if shards := edited & self._parts.keys():
             firings = self._hooks.firings()
             for index in shards:
-                self._edits[firings[index]] = self._edits.get(firings[index]) or self._is_cleared(index)
+                self._edits[index, firings[index]] = self._factor_of_edit(index)
+                # So the next attempt has a checksum in every process, even in one whose rows are zeros.
+                self._hooks.note_unpredictable(index)
         return edited
+
+    def _factor_of_edit(self, index: int) -> float | None:
+        checksum, gradient = self._hooks.checksum(index), self._parameters[index].grad
+        if not self._parts[index]:
+            return None
+        if gradient is None:
+            return 0
+        if checksum is None:
+            # Any other edit makes the group compute the step again.
+            return 0 if self._is_cleared(index) else None
+        before, now = (each.norm for each in checksums.then_and_now(checksum, gradient))
+        if before == 0 or not math.isfinite(now):
+            return None
+        return now and now / before
 
     def begin_attempt(self, step: Step) -> None:
         super().begin_attempt(step)
@@ -93,14 +114,15 @@ class GroupGradients(SentGradients):
     def _send_the_rest(self, step: Step, is_due: list[bool]) -> None:
         if self._reducer is not None:
             self._reducer.start_planned()
-        own = is_due, self._hooks.firings(), hash(tuple(self._order)), self._edits
+        own = is_due, self._hooks.firings(), hash(tuple(self._order)), self._edits, self._redoing
         try:
-            dues, firings, orders, edits = zip(*gather("the end of the step's passes", own), strict=True)
+            dues, firings, orders, edits, redoes = zip(*gather("the end of the step's passes", own), strict=True)
         except Refused:
             # Another process has given the step up, as `advance` will say.
             return
         self._check_same_passes(np.transpose(firings).tolist(), set(orders))
-        _check_all_have_cleared(edits)
+        if not any(redoes):
+            self._check_same_edits(edits)
         is_due = np.max(dues, axis=0).tolist()
         super()._send_the_rest(step, [is_its_due and index in self._parts for index, is_its_due in enumerate(is_due)])
         if self._reducer is not None:
@@ -117,13 +139,14 @@ class GroupGradients(SentGradients):
         if len(orders) > 1:
             raise wrong_program(f"the processes have used different parameters in some pass of this step, {_MIXED_UP}")
 
-
-def _check_all_have_cleared(edits: Sequence[dict[int, bool]]) -> None:
-    """A shard of zeros looks cleared after any edit, so it is enough that the other processes have made some edit."""
-    cleared = {number for own in edits for number, has_cleared in own.items() if has_cleared}
-    if any(cleared - own.keys() for own in edits):
-        raise wrong_program(
-            "only some processes have cleared their gradients. A shard's gradient is already the group's, so the "
-            "batch would still be trained in the others' rows\nhint: call zero_grad() in all processes or in none. To "
-            "leave one process's batch out, set step.weight = 0 before backward()"
-        )
+    def _check_same_edits(self, edits: Sequence[_Edits]) -> None:
+        for index, passes in sorted({key for own in edits for key in own}):
+            factors = [it for own in edits if (it := own.get((index, passes), 1)) is not None]
+            tolerance = max(1e-3, 2 * torch.finfo(gradient_type(self._parameters[index])).eps)
+            if not all(math.isclose(it, factors[0], rel_tol=tolerance) for it in factors):
+                raise wrong_program(
+                    f"only some processes have cleared or divided the gradient of {self._names[index]}. A shard's "
+                    "gradient is already the group's, so the batch would count differently in different rows\nhint: "
+                    "call zero_grad() in all processes or in none, on the same parameters. To leave one process's "
+                    "batch out, set step.weight = 0 before backward()"
+                )

@@ -5,8 +5,9 @@ other, reads its private attributes.
 """
 
 import contextlib
+import functools
 import sys
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
 
 import numpy as np
@@ -39,13 +40,16 @@ class Sharding:
         roots = [model, *(each for each in others if isinstance(each, torch.nn.Module))]
         self._modules: list[Any] = [each for root in roots for each in root.modules() if _is_sharded(each)]
         self._all_units = _units_of(self._modules)
-        self._outermost = list(_outermost(model))
+        self._outermost: list[Any] = list(_outermost(model))
         self._units = _units_of(each for each in model.modules() if _is_sharded(each))
         self._parameters = [parameter for unit in self._units for parameter in unit.fsdp_params]
         self.is_in_use = bool(self._units)
         self.spans_processes = self.is_in_use and processes() > 1
         self._shares = _Shares()
         self._undo = contextlib.ExitStack()
+        self._in_forward: set[torch.nn.Module] = set()
+        """The outermost modules whose last forward pass has not returned."""
+        self._was_interrupted = False
         self.reshard()
         self._check_model(model)
 
@@ -92,24 +96,57 @@ class Sharding:
 
         So it would if an all-gather was begun ahead, and no pass has used it.
         """
+        self._end_interrupted_passes()
         for unit in self._all_units:
             if unit._all_gather_result is not None:
                 unit.wait_for_unshard()
         for module in self._modules:
             module.reshard()
 
-    def watch(self, before_pass: Callable[[], None]) -> None:
-        """Until `close`, weighs each process's gradients, and calls `before_pass` before each forward pass."""
+    def _end_interrupted_passes(self) -> None:
+        """After an exception, FSDP takes itself to be inside the pass. To end that drops all its gradients."""
+        for module in self._outermost:
+            state = module._get_fsdp_state()
+            is_in_forward = module in self._in_forward and state._training_state.name != "IDLE"
+            if is_in_forward or state._state_ctx.post_backward_final_callback_queued:
+                if not hasattr(module, "reset_iter_state"):
+                    raise UsageError(
+                        f"an exception has ended a pass of the sharded model, and in PyTorch {torch.__version__} FSDP "
+                        "can't go on after that\nhint: don't catch it, so that the worker is started again"
+                    )
+                module.reset_iter_state()
+                self._was_interrupted = True
 
-        def hook(*_: object) -> None:
+    def watch(self, before_adding: Mapping[int, Callable[[None], object]]) -> None:
+        """Until `close`, weighs each process's gradients, and follows the passes.
+
+        `before_adding` has, by a parameter's `id`, what to call before FSDP adds to that one's gradient.
+        """
+
+        def before_forward(module: torch.nn.Module, *_: object) -> None:
             # Activation checkpointing repeats a forward pass inside the backward pass.
             if torch._C._current_graph_task_id() == -1:
                 _meet("a forward pass of the sharded model", 0)
                 self._shares.begin_pass()
-                before_pass()
+                self._in_forward.add(module)
 
+        def after_forward(module: torch.nn.Module, *_: object) -> None:
+            self._in_forward.discard(module)
+
+        def post_backward(unit: Any, *args: object) -> None:
+            unit._wait_for_post_backward()
+            for each in unit.fsdp_params:
+                if hook := before_adding.get(id(each.sharded_param)):
+                    hook(None)
+            type(unit).post_backward(unit, *args)
+
+        uncompiled: Any = torch.compiler.disable
         for module in self._outermost:
-            self._undo.enter_context(module.register_forward_pre_hook(torch.compiler.disable(hook), prepend=True))  # type: ignore[no-untyped-call]
+            self._undo.enter_context(module.register_forward_pre_hook(uncompiled(before_forward), prepend=True))
+            self._undo.enter_context(module.register_forward_hook(uncompiled(after_forward)))
+        for unit in self._units:
+            unit.post_backward = functools.partial(uncompiled(post_backward), unit)
+            self._undo.callback(delattr, unit, "post_backward")
         for unit in self._units if self.spans_processes else ():
             self._undo.callback(setattr, unit, "_reduce_scatter_comm", unit._reduce_scatter_comm)
             unit._reduce_scatter_comm = _Weighted(unit._reduce_scatter_comm, self._shares)
@@ -122,6 +159,12 @@ class Sharding:
 
     def check_step(self) -> None:
         """Raises `UsageError` unless the shards' gradients are the weighted mean of all that the processes computed."""
+        self._end_interrupted_passes()
+        if self._was_interrupted:
+            raise wrong_program(
+                "an exception has ended a pass of the sharded model, so FSDP has lost some of this step's gradients\n"
+                "hint: call step.abort() where the loop catches it"
+            )
         self._check_divides_by_size()
         if self.spans_processes and not all(isinstance(it._reduce_scatter_comm, _Weighted) for it in self._units):
             raise refusal(
@@ -153,7 +196,8 @@ class Sharding:
 
     def discard(self) -> None:
         """Drops the gradients that FSDP holds back, which it would add to the next step's."""
-        self._shares.step = None
+        self._end_interrupted_passes()
+        self._shares.step, self._was_interrupted = None, False
         for holder, name in self._held_gradients():
             if getattr(holder, name) is not None:
                 setattr(holder, name, None)
