@@ -92,6 +92,8 @@ enum FromHead {
     Welcome,
     Members(Arc<[String]>),
     Order(Vec<u8>),
+    /// The head waits for the step's verdict.
+    PauseWatch,
     /// Every process is done with an order that has failed in some.
     OrderFailed,
     /// With what the head knows of the job, if it has asked that.
@@ -139,6 +141,8 @@ struct State {
     timeout: Duration,
     /// This follower is carrying out an order.
     is_in_order: bool,
+    /// The head has said so since its last order.
+    are_watches_paused: bool,
 }
 
 /// How long one wait may last. Each poll counts once, so a pause of this process adds nothing.
@@ -275,6 +279,7 @@ impl Group {
             stage: Stage::BetweenSteps,
             timeout,
             is_in_order: false,
+            are_watches_paused: false,
         }));
         Self { place, owner: std::process::id(), board, mirror, peers, broken: OnceLock::new(), state }
     }
@@ -303,7 +308,7 @@ impl Group {
         let answer = if self.process() == 0 {
             self.lead(word, mine.into(), &mut |_, _, _| unreachable!("an exchange is ruled on before any call"))
         } else {
-            self.follow(word, mine.into(), &mut |_, _| unreachable!("an exchange is ruled on before any call"))
+            self.follow(word, mine.into(), &mut Exchanging)
         };
         decoded(&answer?.outcome?)
     }
@@ -339,6 +344,14 @@ impl Group {
             return Ok(());
         }
         self.tell_all(&FromHead::Members(members.clone()), &[])
+    }
+
+    /// For the head, while it serves a call. The followers resume their watches by themselves.
+    pub(super) fn pause_watches(&self) {
+        if !self.with_state(|state| std::mem::replace(&mut state.are_watches_paused, true)) {
+            // A failure breaks the group, which the meeting reports.
+            self.tell_all(&FromHead::PauseWatch, &[]).ok();
+        }
     }
 
     /// The error that every call gets once the group is broken.
@@ -413,8 +426,12 @@ impl Group {
         patience.check(&self.place, is_excused, awaited).map_err(|error| self.walk_out(error))
     }
 
-    /// The next message of any peer, with that peer's index.
-    fn receive<T: DeserializeOwned>(&self, patience: &mut Patience) -> Result<(usize, T), Error> {
+    /// The next message of any peer, with that peer's index. `before_signals` is called before any signal handler runs.
+    fn receive<T: DeserializeOwned>(
+        &self,
+        patience: &mut Patience,
+        mut before_signals: impl FnMut(),
+    ) -> Result<(usize, T), Error> {
         loop {
             for peer in 0..self.peers.len() {
                 if let Some(message) =
@@ -430,6 +447,7 @@ impl Group {
             if ready.is_empty() {
                 let awaited =
                     if self.process() == 0 { self.with_state(|state| state.meetings.awaited()) } else { vec![0] };
+                before_signals();
                 self.check(patience, &awaited)?;
             }
         }
@@ -448,7 +466,7 @@ impl Group {
             if let Some(decision) = self.with_state(|state| state.meetings.decide(state.stage == Stage::InStep)) {
                 return Ok(decision);
             }
-            let (peer, (word, payload)) = self.receive(patience)?;
+            let (peer, (word, payload)) = self.receive(patience, || ())?;
             self.hear(peer + 1, word, payload)?;
         }
     }
@@ -503,7 +521,10 @@ impl Group {
         own: impl FnOnce() -> Outcome,
     ) -> Result<Vec<Vec<u8>>, Error> {
         let _turn = self.begin_meeting()?;
-        self.with_state(|state| state.meetings.begin_order());
+        self.with_state(|state| {
+            state.meetings.begin_order();
+            state.are_watches_paused = false;
+        });
         self.tell_all(&FromHead::Order(encode(order)), files)?;
         let own = own();
         let others = self.await_order(own.is_err());
@@ -529,12 +550,12 @@ impl Group {
     }
 
     /// A follower's part in a meeting. Until it is released, it obeys orders, each with the files that it has brought.
-    pub(super) fn follow(&self, word: Word, payload: Vec<u8>, obey: &mut Obey) -> Result<Answer, Error> {
+    pub(super) fn follow(&self, word: Word, payload: Vec<u8>, follower: &mut dyn Follower) -> Result<Answer, Error> {
         let _turn = self.begin_meeting()?;
         self.tell(0, &framed(&(word, SentOutcome::Ok(payload))), &[])?;
         let (mut patience, mut own_error) = (self.patience(), None);
         let answer = loop {
-            match self.receive(&mut patience).map(|(_, message)| message) {
+            match self.receive(&mut patience, || follower.resume_watch()).map(|(_, message)| message) {
                 Ok(FromHead::Release(standing, outcome)) => {
                     let outcome = outcome.map_err(|error| own_error.take().unwrap_or(error.into()));
                     break Ok(Answer { standing, outcome });
@@ -544,7 +565,7 @@ impl Group {
                         state.is_in_order = true;
                         std::mem::take(&mut state.inboxes[0].files)
                     });
-                    let outcome = obey(&order, files);
+                    let outcome = follower.obey(&order, files);
                     self.with_state(|state| state.is_in_order = false);
                     let sent = outcome.as_ref().map(Vec::clone).map_err(|error| SentError::of(error, self.process()));
                     patience = Patience::after_order(outcome.is_err());
@@ -553,19 +574,38 @@ impl Group {
                         break Err(error);
                     }
                 }
+                Ok(FromHead::PauseWatch) => follower.pause_watch(),
                 Ok(FromHead::OrderFailed | FromHead::Welcome) => patience = Patience::new(None),
                 Ok(FromHead::Members(members)) => self.with_state(|state| state.members = members),
                 Ok(FromHead::Broken(why)) => break Err(self.break_up(why)),
                 Err(error) => break Err(error),
             }
         };
+        follower.resume_watch();
         answer.map_err(|error| own_error.unwrap_or(error))
     }
 }
 
 /// Makes a call of the job. It gets what each of the callers has sent along.
 pub(super) type Serve<'a> = dyn FnMut(Call, Deeds, Vec<Vec<u8>>) -> Answer + 'a;
-pub(super) type Obey<'a> = dyn FnMut(&[u8], Vec<OwnedFd>) -> Outcome + 'a;
+
+/// What a follower does for the head while it waits at a meeting.
+pub(super) trait Follower {
+    fn obey(&mut self, order: &[u8], files: Vec<OwnedFd>) -> Outcome;
+
+    fn pause_watch(&mut self) {}
+
+    /// Called before any of the user's code runs, other than in an order.
+    fn resume_watch(&mut self) {}
+}
+
+struct Exchanging;
+
+impl Follower for Exchanging {
+    fn obey(&mut self, _: &[u8], _: Vec<OwnedFd>) -> Outcome {
+        unreachable!("an exchange is ruled on before any call")
+    }
+}
 
 fn first_message<T: DeserializeOwned>(
     peer: &Peer,

@@ -15,8 +15,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Group;
 use super::channel::{self, Answer, Outcome, Stage, decoded};
+use super::head::Head;
 use super::meeting::{Call, Deeds, Word};
-use super::orders::{Attachment, Head, Local, Located, Order, boxed, hand_out, unboxed};
+use super::orders::{Attachment, Following, Local, Located, Order, boxed, hand_out, unboxed};
 use super::pulse::share_notice;
 use super::shares::Cut;
 use super::submissions::Submissions;
@@ -167,8 +168,9 @@ impl<R: Replica> GroupJob<R> {
         let word = Word::Call(call, self.step.as_ref().map(|step| step.deeds).unwrap_or_default());
         share_notice(group);
         let answer = match &mut self.role {
-            Role::Follower { local, on_commit, .. } => group
-                .follow(word, payload, &mut |order, files| local.follow(order, files, cut, on_commit).map_err(unboxed)),
+            Role::Follower { local, on_commit, .. } => {
+                group.follow(word, payload, &mut Following { local, cut, on_commit })
+            }
             Role::Joining(_) | Role::Head(_) => group.lead(word, payload, &mut |call, deeds, payloads| {
                 share_notice(group);
                 let outcome = self.serve(call, deeds, &payloads).map_err(unboxed);

@@ -10,13 +10,14 @@
 //! | `table` | which process has submitted what, and where it lies, also pure |
 //! | `channel`, `sockets`, `board` | the shell around the meetings: local sockets, and a shared page |
 //! | `submissions` | the shell around the table |
-//! | `orders` | the calls of the replica, in every process |
+//! | `head`, `orders` | the calls of the replica: how the head orders them, and what every process does |
 //! | `pulse` | the thread that beats, and passes notices on |
 //! | `job`, `any` | the user's calls |
 
 mod any;
 mod board;
 mod channel;
+mod head;
 mod job;
 mod meeting;
 #[cfg(test)]
@@ -33,8 +34,8 @@ use std::str::FromStr;
 
 pub use self::any::AnyJob;
 pub use self::channel::Group;
+pub use self::head::Relay;
 pub use self::job::GroupJob;
-pub use self::orders::Relay;
 use crate::Error;
 
 /// Has the [`Place`] of a process that is part of a group.

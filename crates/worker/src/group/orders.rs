@@ -1,38 +1,26 @@
 //! What the head's job does to its replica, every process of the group does to its own, at the same time.
 
-use std::cell::RefCell;
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, OnceLock};
 
-use instep_protocol::audit::BLOCK_BYTES;
+use instep_protocol::audit::{BLOCK_BYTES, Duty, Hashes};
 use instep_protocol::encode;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use super::Group;
-use super::board::SPARE;
-use super::channel::{Outcome, decoded};
+use super::channel::{Follower, Outcome, decoded};
 use super::job::SentReceipt;
 use super::pulse::Pulse;
 use super::shares::Cut;
 use crate::chores::Guarded;
 use crate::image::Flat;
-use crate::link::{Link, map_shared};
+use crate::link::map_shared;
 use crate::shm::{Arena, Mapping};
 use crate::status::StatusPage;
-use crate::{
-    Array, DType, DeviceCopy, Epoch, Error, FloatCounts, Image, LossScale, OnCommit, Position, Replica, Shape,
-};
+use crate::{Array, DType, Epoch, Error, Image, OnCommit, Position, Replica, Shape};
 use crate::{StepNumber, Tensor, Update, UserError};
-
-/// A replica that stands for those of several processes. Each of them checks its own load.
-pub trait Relay {
-    /// In place of [`Replica::fetch`], for these bytes of the state.
-    fn fetch(&self, range: Range<u64>) -> Result<(), Error>;
-
-    fn hash_blocks(&self, blocks: Range<u64>) -> Result<u64, Error>;
-}
 
 /// An array or a result, with where its bytes lie in shared memory.
 #[derive(Serialize, Deserialize)]
@@ -49,7 +37,7 @@ impl Located<DType> {
         Ok(Self { name: tensor.name.into(), dtype: tensor.dtype, shape: tensor.shape.clone(), bytes })
     }
 
-    fn all_of(heap: &Mapping, tensors: &[Tensor]) -> Result<Vec<Self>, Error> {
+    pub fn all_of(heap: &Mapping, tensors: &[Tensor]) -> Result<Vec<Self>, Error> {
         tensors.iter().map(|tensor| Self::of(heap, tensor)).collect()
     }
 
@@ -64,7 +52,7 @@ impl<T> Located<T> {
     }
 }
 
-fn misplaced() -> Error {
+pub fn misplaced() -> Error {
     Error::System("an array is not in the shared memory of this worker's processes".into())
 }
 
@@ -72,7 +60,8 @@ fn misplaced() -> Error {
 pub enum Order {
     /// It brings the files of the heap, the arena and the status page, and has the worker's name.
     Attach(String),
-    Prepare,
+    /// The answer has one for each.
+    Ask(Vec<Question>),
     Fetch(Range<u64>),
     Hash(Range<u64>),
     /// For a [`Survey`] of these blocks.
@@ -90,6 +79,8 @@ pub enum Order {
         replayed: bool,
         is_format_4: bool,
         tensors: Vec<Located<DType>>,
+        /// They are answered after it, as for [`Order::Ask`].
+        then: Vec<Question>,
     },
     NoteUndone,
     Preview(Vec<Located<DType>>),
@@ -97,23 +88,52 @@ pub enum Order {
     Receipt(SentReceipt, Position),
 }
 
+/// What the head asks about each process's state. Every round trip waits for the slowest process, so an order brings all
+/// the questions that are known to come next. See journal/group-goodput.md.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Question {
+    /// It looks the state's arrays up anew, and has no answer.
+    Prepare,
+    /// For an [`Audited`].
+    Audit(StepNumber, Duty),
+    /// For the hashes of the whole result, or `None` if that is watched instead.
+    Secure(StepNumber),
+    /// For those hashes in either case.
+    AuditResult,
+    IsUntouched,
+}
+
+/// It must be the same in every process.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Audited {
+    header: u64,
+    pub hashes: Hashes,
+}
+
+/// What a process has of the whole result of the last `apply`.
+#[derive(Clone, Copy)]
+enum WholeResult {
+    Hashed(Hashes),
+    Watched,
+}
+
 /// The answer to [`Order::Hash`], which must be the same in every process.
 #[derive(PartialEq, Serialize, Deserialize)]
-struct Hashed {
+pub struct Hashed {
     header: u64,
-    blocks: u64,
+    pub blocks: u64,
 }
 
 /// Enough of a process's state to say how it differs from another's.
 #[derive(Serialize, Deserialize)]
-struct Survey {
+pub struct Survey {
     meta: String,
     /// Each array's name, and a hash of its form and of its bytes in the blocks.
     arrays: Vec<(String, u64)>,
 }
 
 impl Survey {
-    fn difference(&self, other: &Self) -> String {
+    pub fn difference(&self, other: &Self) -> String {
         let pairs = self.arrays.iter().zip(&other.arrays);
         if let Some(((name, _), _)) = pairs.into_iter().find(|(ours, theirs)| ours != theirs) {
             return format!("{name:?}");
@@ -128,24 +148,34 @@ pub struct Attachment {
     pub worker: String,
     pub heap: Arc<Mapping>,
     pub arena: Arc<Arena>,
-    _pulse: Pulse,
+    pub _pulse: Pulse,
 }
 
 /// One process's replica, and its part in the job's shared memory.
 pub struct Local<R> {
     pub group: &'static Group,
     pub state: Guarded<R>,
-    /// From the last [`Order::Prepare`], until the state changes.
+    /// From the last [`Question::Prepare`], until the state changes.
     flat: Option<Arc<Flat<'static>>>,
+    whole_result: Option<WholeResult>,
+    /// The hashes of the last audit, unless the state was prepared since.
+    audited: Option<Hashes>,
     pub attachment: Arc<OnceLock<Attachment>>,
 }
 
 impl<R: Replica> Local<R> {
     pub fn new(group: &'static Group, replica: R) -> Self {
-        Self { group, state: Guarded::new(replica), flat: None, attachment: Arc::default() }
+        Self {
+            group,
+            state: Guarded::new(replica),
+            flat: None,
+            whole_result: None,
+            audited: None,
+            attachment: Arc::default(),
+        }
     }
 
-    fn heap(&self) -> Result<&Mapping, Error> {
+    pub fn heap(&self) -> Result<&Mapping, Error> {
         self.attachment.get().map(|attachment| &*attachment.heap).ok_or_else(misplaced)
     }
 
@@ -154,13 +184,21 @@ impl<R: Replica> Local<R> {
     }
 
     fn replica_mut(&mut self) -> &mut R {
-        self.flat = None;
+        (self.flat, self.whole_result) = (None, None);
         self.state.get_mut()
     }
 
+    /// How many the state has.
+    pub fn blocks(&self) -> u64 {
+        self.flat.as_ref().map_or(0, |flat| flat.blocks())
+    }
+
     /// Any order, in a follower.
-    pub fn follow(&mut self, order: &[u8], files: Vec<OwnedFd>, cut: Cut, on_commit: &mut Option<OnCommit>) -> Outcome {
-        match decoded(order)? {
+    fn follow(&mut self, order: Order, files: Vec<OwnedFd>, cut: Cut, on_commit: &mut Option<OnCommit>) -> Outcome {
+        if !matches!(order, Order::Apply { .. }) {
+            self.state.watch().resume();
+        }
+        match order {
             Order::Attach(worker) => {
                 let [heap, arena, status] = files.try_into().map_err(|_| misplaced())?;
                 let (heap, arena) = map_shared(heap, arena)?;
@@ -175,12 +213,9 @@ impl<R: Replica> Local<R> {
     }
 
     /// An order that may change the replica, or only reads it.
-    fn change(&mut self, order: &Order) -> Outcome {
+    pub fn change(&mut self, order: &Order) -> Outcome {
         match order {
-            Order::Prepare => {
-                self.replica_mut();
-                self.flat = Some(self.state.outline()?);
-            }
+            Order::Ask(questions) => return self.answer_all(questions),
             Order::JudgeDifference(difference) => {
                 return Ok(encode(&self.replica_mut().judges_difference(difference).map_err(Error::User)?));
             }
@@ -190,13 +225,14 @@ impl<R: Replica> Local<R> {
                     Ok(Array { name: &it.name, dtype: &it.dtype, shape: it.shape.clone(), data: it.data(memory)? })
                 });
                 let image = Image { meta, sharing, arrays: arrays.collect::<Result<_, Error>>()? };
-                self.flat = None;
+                self.replica_mut();
                 self.state.restore(&image)?;
             }
-            &Order::Apply { step, epoch, replayed, is_format_4, ref tensors } => {
+            &Order::Apply { step, epoch, replayed, is_format_4, ref tensors, ref then } => {
                 let tensors = self.tensors(tensors)?;
                 let update = Update { step, epoch, replayed, is_format_4, tensors };
                 self.replica_mut().apply(&update).map_err(Error::User)?;
+                return self.answer_all(then);
             }
             Order::NoteUndone => self.replica_mut().note_undone().map_err(Error::User)?,
             order => return self.read(order),
@@ -204,7 +240,46 @@ impl<R: Replica> Local<R> {
         Ok(Vec::new())
     }
 
-    fn read(&self, order: &Order) -> Outcome {
+    fn answer_all(&mut self, questions: &[Question]) -> Outcome {
+        Ok(encode(&questions.iter().map(|question| self.answer(*question)).collect::<Result<Vec<_>, _>>()?))
+    }
+
+    fn answer(&mut self, question: Question) -> Outcome {
+        Ok(match question {
+            Question::Prepare => {
+                (self.flat, self.audited) = (None, None);
+                self.state.drop_view();
+                self.flat = Some(self.state.outline()?);
+                Vec::new()
+            }
+            Question::Audit(step, duty) => {
+                let hashes = *self.audited.insert(self.state.audit(step, duty)?);
+                encode(&Audited { header: self.state.outline()?.hash_of_header(), hashes })
+            }
+            Question::Secure(step) => encode(&match self.secure_result(step)? {
+                WholeResult::Hashed(hashes) => Some(hashes),
+                WholeResult::Watched => None,
+            }),
+            Question::AuditResult => encode(&match self.whole_result.expect("the job secures a result first") {
+                WholeResult::Hashed(hashes) => hashes,
+                WholeResult::Watched => self.state.audit_watched_result()?,
+            }),
+            Question::IsUntouched => encode(&self.state.is_result_untouched()?),
+        })
+    }
+
+    fn secure_result(&mut self, step: StepNumber) -> Result<WholeResult, Error> {
+        let known = self.whole_result.or(self.audited.filter(|it| it.whole().is_some()).map(WholeResult::Hashed));
+        let whole = match known {
+            Some(whole) => whole,
+            // The processes of a sharded state hash it together.
+            None if !self.state.get().is_sharded() && self.state.watch_result(step)? => WholeResult::Watched,
+            None => WholeResult::Hashed(self.state.audit_whole_result(step)?),
+        };
+        Ok(*self.whole_result.insert(whole))
+    }
+
+    pub fn read(&self, order: &Order) -> Outcome {
         match order {
             Order::Preview(tensors) => self.state.get().preview(&self.tensors(tensors)?).map_err(Error::User)?,
             Order::ForgetPreviews => self.state.get().forget_previews(),
@@ -240,6 +315,27 @@ impl<R: Replica> Local<R> {
     }
 }
 
+/// A follower that waits at a meeting.
+pub struct Following<'a, R> {
+    pub local: &'a mut Local<R>,
+    pub cut: Cut,
+    pub on_commit: &'a mut Option<OnCommit>,
+}
+
+impl<R: Replica> Follower for Following<'_, R> {
+    fn obey(&mut self, order: &[u8], files: Vec<OwnedFd>) -> Outcome {
+        self.local.follow(decoded(order)?, files, self.cut, self.on_commit).map_err(unboxed)
+    }
+
+    fn pause_watch(&mut self) {
+        self.local.state.watch().pause();
+    }
+
+    fn resume_watch(&mut self) {
+        self.local.state.watch().resume();
+    }
+}
+
 /// Gives this process's `on_commit` its own part of a receipt.
 pub fn hand_out(
     group: &Group,
@@ -254,82 +350,6 @@ pub fn hand_out(
     Ok(Vec::new())
 }
 
-/// The replica that the head's job has.
-pub struct Head<R> {
-    pub local: Local<R>,
-    /// Until the first load, each process may have a state of its own.
-    has_loaded: bool,
-    /// The blocks in which the processes have agreed since the job last changed the state.
-    agreed: RefCell<Vec<Range<u64>>>,
-}
-
-impl<R: Replica> Head<R> {
-    pub fn new(local: Local<R>) -> Self {
-        Self { local, has_loaded: false, agreed: RefCell::default() }
-    }
-
-    /// Lets the followers into the memory that the agent has just handed over, before the agent is told of them.
-    pub fn attach(&self, link: &Link) -> Result<(), Error> {
-        let (group, worker) = (self.local.group, link.worker.to_string());
-        let files = [link.heap.file(), link.voice.arena.memory().file(), link.status.file()];
-        group.order(&Order::Attach(worker.clone()), &files, || {
-            link.voice.arena.set_followers(group.peers.iter().map(|peer| peer.pid));
-            let (heap, arena) = (link.heap.clone(), link.voice.arena.clone());
-            let _pulse = Pulse::of_head(group, link.voice.clone(), link.status.clone())?;
-            self.local.attachment.get_or_init(|| Attachment { worker, heap, arena, _pulse });
-            Ok(Vec::new())
-        })?;
-        Ok(())
-    }
-
-    fn change(&mut self, order: &Order) -> Result<Vec<Vec<u8>>, UserError> {
-        self.local.group.order(order, &[], || self.local.change(order)).map_err(boxed)
-    }
-
-    fn read(&self, order: &Order) -> Result<Vec<Vec<u8>>, Error> {
-        self.local.group.order(order, &[], || self.local.read(order))
-    }
-
-    /// Only the head's state is hashed and saved, so no other worker could ever see this difference.
-    fn describe_drift(&self, process: usize, blocks: Range<u64>) -> Result<Error, Error> {
-        let surveys = self.read(&Order::Survey(blocks.clone()))?;
-        let difference = decoded::<Survey>(&surveys[0])?.difference(&decoded(&surveys[process])?);
-        let text = format!("the states of processes 0 and {process} of this worker differ in {difference}");
-        if self.agreed.borrow().contains(&blocks) {
-            // A worker that was started again would train on without the change.
-            crate::status::note_changed_state();
-            let hint = "hint: change the state only in `apply`";
-            return Ok(Error::Misuse(format!("{text}, which the loop has changed\n{hint}")));
-        }
-        Ok(Error::StateMismatch(format!(
-            "{text}\nhint: `apply` must give the same bits in every process, so it can't depend on `job.process` or on \
-             a process's own samples. If it doesn't, suspect this machine's memory"
-        )))
-    }
-}
-
-/// Every array of the image in shared memory. One that is not in the heap is copied to the board's spare room.
-fn locate(image: &Image, heap: &Mapping, spare: &Mapping) -> Result<Order, Error> {
-    let is_in_heap = image.arrays.iter().all(|array| heap.range_of(array.data).is_some());
-    let mut end = SPARE.start;
-    let mut place = |data: &[u8]| {
-        if is_in_heap {
-            return heap.range_of(data);
-        }
-        let start = end.next_multiple_of(instep_protocol::tensor::ALIGN);
-        end = Some(start + data.len() as u64).filter(|end| *end <= SPARE.end)?;
-        // SAFETY: the board is writable, and the others read its spare room only during the order that follows.
-        unsafe { spare.get_mut(start, data.len() as u64) }.copy_from_slice(data);
-        Some(start..end)
-    };
-    let locate = |array: &Array| {
-        let bytes = place(array.data).ok_or_else(misplaced)?;
-        Ok(Located { name: array.name.into(), dtype: array.dtype.into(), shape: array.shape.clone(), bytes })
-    };
-    let arrays = image.arrays.iter().map(locate).collect::<Result<_, Error>>()?;
-    Ok(Order::Restore { meta: image.meta.into(), sharing: image.sharing.into(), arrays, is_in_heap })
-}
-
 /// An error on its way through the job, which knows only the user's. [`unboxed`] gets it back.
 pub fn boxed(error: Error) -> UserError {
     match error {
@@ -342,108 +362,5 @@ pub fn unboxed(error: Error) -> Error {
     match error {
         Error::User(cause) => cause.downcast().map_or_else(Error::User, |error| *error),
         error => error,
-    }
-}
-
-impl<R: Replica> Relay for Head<R> {
-    fn fetch(&self, range: Range<u64>) -> Result<(), Error> {
-        let order = Order::Fetch(range);
-        if self.is_sharded() { self.read(&order).map(drop) } else { self.local.read(&order).map(drop) }
-    }
-
-    fn hash_blocks(&self, blocks: Range<u64>) -> Result<u64, Error> {
-        let answers = self.read(&Order::Hash(blocks.clone()))?;
-        if let Some(process) = answers.iter().position(|answer| *answer != answers[0]).filter(|_| self.has_loaded) {
-            return Err(self.describe_drift(process, blocks)?);
-        }
-        if !self.agreed.borrow().contains(&blocks) {
-            self.agreed.borrow_mut().push(blocks);
-        }
-        Ok(decoded::<Hashed>(&answers[0])?.blocks)
-    }
-}
-
-impl<R: Replica> Replica for Head<R> {
-    fn prepare(&mut self) -> Result<(), UserError> {
-        self.change(&Order::Prepare).map(drop)
-    }
-
-    fn view(&self) -> Image<'_> {
-        self.local.state.get().view()
-    }
-
-    fn relay(&self) -> Option<&dyn Relay> {
-        Some(self)
-    }
-
-    fn is_sharded(&self) -> bool {
-        self.local.state.get().is_sharded()
-    }
-
-    /// Only the head's thread reads it, so a sharded state is fetched instead.
-    fn device_copy(&self, parts: &[&[u8]], may_freeze: bool) -> Result<Option<Box<dyn DeviceCopy>>, UserError> {
-        if self.is_sharded() { Ok(None) } else { self.local.state.get().device_copy(parts, may_freeze) }
-    }
-
-    fn has_device(&self) -> bool {
-        self.local.state.get().has_device()
-    }
-
-    fn preview(&self, results: &[Tensor<'_>]) -> Result<(), UserError> {
-        self.read(&Order::Preview(Located::all_of(self.local.heap()?, results)?)).map(drop).map_err(boxed)
-    }
-
-    fn forget_previews(&self) {
-        // It fails only in a group that is broken, which the meeting reports.
-        self.read(&Order::ForgetPreviews).ok();
-    }
-
-    fn has_own_guard(&self) -> bool {
-        self.local.state.get().has_own_guard()
-    }
-
-    fn judges_difference(&mut self, difference: &str) -> Result<bool, UserError> {
-        Ok(decoded(&self.change(&Order::JudgeDifference(difference.into()))?[0])?)
-    }
-
-    fn restore(&mut self, image: &Image<'_>) -> Result<(), UserError> {
-        let spare = self.local.group.board.memory();
-        let order = locate(image, self.local.heap()?, spare)?;
-        self.has_loaded = true;
-        self.agreed.get_mut().clear();
-        let restored = self.change(&order);
-        spare.discard(SPARE.start, SPARE.end - SPARE.start);
-        restored.map(drop)
-    }
-
-    fn apply(&mut self, update: &Update<'_>) -> Result<(), UserError> {
-        let &Update { step, epoch, replayed, is_format_4, ref tensors } = update;
-        let tensors = Located::all_of(self.local.heap()?, tensors)?;
-        self.agreed.get_mut().clear();
-        self.change(&Order::Apply { step, epoch, replayed, is_format_4, tensors }).map(drop)
-    }
-
-    fn loss_scale(&self) -> Result<LossScale, UserError> {
-        self.local.state.get().loss_scale()
-    }
-
-    fn note_undone(&mut self) -> Result<(), UserError> {
-        self.change(&Order::NoteUndone).map(drop)
-    }
-
-    fn non_finite_entries(&self) -> Result<Vec<FloatCounts>, UserError> {
-        if self.is_sharded() {
-            return Ok(crate::non_finite::non_finite_arrays(&self.view()));
-        }
-        self.local.state.get().non_finite_entries()
-    }
-
-    fn unusual_floats(&self) -> Result<Vec<FloatCounts>, UserError> {
-        self.local.state.get().unusual_floats()
-    }
-
-    /// An `apply` that fails only in a follower, or since one has died, says nothing about the step either.
-    fn is_interrupt(&self, error: &UserError) -> bool {
-        error.is::<Error>() || self.local.group.breakage().is_some() || self.local.state.get().is_interrupt(error)
     }
 }

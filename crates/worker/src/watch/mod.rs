@@ -66,7 +66,12 @@ struct Shared {
 
 impl Watch {
     /// Watches the state that `apply` has just left, before `step`, if that is possible and pays. Returns whether it does.
-    pub fn arm(&mut self, step: Step, result: Arc<Flat<'static>>, keep: impl FnOnce() -> Option<KeptArrays>) -> bool {
+    pub(crate) fn arm(
+        &mut self,
+        step: Step,
+        result: Arc<Flat<'static>>,
+        keep: impl FnOnce() -> Option<KeptArrays>,
+    ) -> bool {
         assert!(self.armed.is_none(), "the last result is still watched");
         if result.bytes < LEAST_BYTES || !self.balance.should_watch() {
             return false;
@@ -134,12 +139,12 @@ impl Watch {
     }
 
     /// Whether the state is in the watched arrays, and nothing has been written to them. It doesn't look for lost pages.
-    pub fn is_unwritten(&mut self, now: &Flat<'_>) -> bool {
+    pub(crate) fn is_unwritten(&mut self, now: &Flat<'_>) -> bool {
         self.with_result(|frozen, _| frozen.is_unwritten(now)) == Some(true)
     }
 
     /// Whether the state is sure to be the watched result: it is unwritten, and none of its pages was discarded or remapped.
-    pub fn is_untouched(&mut self, now: &Flat<'_>) -> bool {
+    pub(crate) fn is_untouched(&mut self, now: &Flat<'_>) -> bool {
         self.with_result(|frozen, protection| frozen.is_unwritten(now) && frozen.is_protected(protection)) == Some(true)
     }
 
