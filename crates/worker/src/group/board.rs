@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
+use serde::Serialize;
 
 use super::MOST_PROCESSES;
 use crate::shm::Mapping;
@@ -71,6 +72,11 @@ impl Board {
         self.end_of_excuses().saturating_sub(now())
     }
 
+    /// The records so far. They don't change before the log is cleared, so this needs no lock.
+    pub fn log(&self) -> &[u8] {
+        self.0.get(LOG.start, self.flags().log_bytes.load(Acquire)).unwrap_or_default()
+    }
+
     /// Only the head may call this, while the others wait at a meeting.
     pub fn clear_log(&self) {
         self.flags().log_bytes.store(0, Release);
@@ -96,20 +102,16 @@ fn now() -> Duration {
     clock_gettime(ClockId::Monotonic).try_into().unwrap_or_default()
 }
 
-/// The right to read and extend the log.
+/// The right to extend the log.
 pub struct Log<'a>(&'a Board);
 
 impl Log<'_> {
-    pub fn bytes(&self) -> &[u8] {
-        self.0.0.get(LOG.start, self.0.flags().log_bytes.load(Acquire)).unwrap_or_default()
-    }
-
     /// `None` if it is full.
-    pub fn append(&mut self, bytes: &[u8]) -> Option<()> {
-        let (start, len) = (LOG.start + self.bytes().len() as u64, bytes.len() as u64);
+    pub fn append(&mut self, record: &impl Serialize) -> Option<()> {
+        let start = LOG.start + self.0.log().len() as u64;
         // SAFETY: the mapping is writable, and the lock keeps everybody else from the bytes beyond the log's end.
-        (start + len <= LOG.end).then(|| unsafe { self.0.0.get_mut(start, len) })?.copy_from_slice(bytes);
-        self.0.flags().log_bytes.fetch_add(len, Release);
+        let written = postcard::to_slice(record, unsafe { self.0.0.get_mut(start, LOG.end - start) }).ok()?;
+        self.0.flags().log_bytes.fetch_add(written.len() as u64, Release);
         Some(())
     }
 }

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use super::board::Board;
 use super::meeting::{Call, Decision, Deeds, Meetings, Ruling, Word};
 use super::sockets::{self, Inbox, Peer, framed};
+use super::waking::PromptWaking;
 use super::{Place, named};
 use crate::shm::Mapping;
 use crate::wait::{POLL, SPEAK};
@@ -440,7 +441,9 @@ impl Group {
                     return Ok((peer, message));
                 }
             }
+            let waking = PromptWaking::begin();
             let ready = sockets::with_event(&self.peers, PollFlags::IN, POLL);
+            drop(waking);
             for &peer in &ready {
                 self.with_state(|state| state.inboxes[peer].fill(&self.peers[peer])).map_err(|_| self.lose(peer))?;
             }

@@ -28,6 +28,7 @@ mod shares;
 mod sockets;
 mod submissions;
 mod table;
+mod waking;
 
 use std::fmt;
 use std::str::FromStr;

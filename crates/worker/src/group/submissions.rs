@@ -54,14 +54,16 @@ impl Submissions {
 
     /// Brings the table up to date, and keeps the other processes from changing it.
     pub fn lock(&mut self) -> Result<Log<'static>, Error> {
+        // Most of the work is done while the others may still have the log.
+        self.catch_up()?;
         let log = self.group.board.lock_log(|| self.group.watch_peers(REST))?;
-        self.catch_up(&log)?;
+        self.catch_up()?;
         Ok(log)
     }
 
-    fn catch_up(&mut self, log: &Log) -> Result<(), Error> {
+    fn catch_up(&mut self) -> Result<(), Error> {
         let unreadable = || Error::System("the submissions in shared memory can't be read".into());
-        let mut news = log.bytes().get(self.read..).ok_or_else(unreadable)?;
+        let mut news = self.group.board.log().get(self.read..).ok_or_else(unreadable)?;
         while !news.is_empty() {
             let (record, rest) = postcard::take_from_bytes(news).map_err(|_| unreadable())?;
             self.table.apply(record);
@@ -72,8 +74,8 @@ impl Submissions {
     }
 
     fn append(&mut self, log: &mut Log, record: &Record) -> Result<(), Error> {
-        log.append(&encode(record)).ok_or_else(too_many_tensors_error)?;
-        self.catch_up(log)
+        log.append(record).ok_or_else(too_many_tensors_error)?;
+        self.catch_up()
     }
 
     pub fn set_weight(&mut self, value: f64) -> Result<(), Error> {
@@ -84,16 +86,25 @@ impl Submissions {
         self.append(&mut log, &Record::Weight { process: self.group.process(), value })
     }
 
+    /// The first entry of this name that this process has not reserved, or else a new one.
+    fn entry_for(&mut self, tensor: &Declaration) -> Result<usize, Error> {
+        let known = |it: &Self| it.table.entries_named(&tensor.signature.name).iter().copied().find(|at| !it.reserved.contains(at));
+        if let Some(index) = known(self) {
+            return Ok(index);
+        }
+        let mut log = self.lock()?;
+        if let Some(index) = known(self) {
+            return Ok(index);
+        }
+        self.append(&mut log, &Record::Declared { process: self.group.process(), tensor: tensor.clone() })?;
+        Ok(self.table.entries.len() - 1)
+    }
+
     /// Returns the tensor's entry, and the bytes of the arena that this process is to write.
     pub fn reserve(&mut self, signature: Signature, part: Option<&Range<u64>>) -> Result<(usize, Range<u64>), Error> {
         let (process, size) = (self.group.process(), signature.dtype.size() as u64);
         let tensor = Declaration { signature, is_in_parts: part.is_some() };
-        let mut log = self.lock()?;
-        let known = self.table.entries_named(&tensor.signature.name).iter().find(|at| !self.reserved.contains(at));
-        let index = known.copied().unwrap_or(self.table.entries.len());
-        if known.is_none() {
-            self.append(&mut log, &Record::Declared { process, tensor: tensor.clone() })?;
-        }
+        let index = self.entry_for(&tensor)?;
         let entry = &self.table.entries[index];
         if let Some(objection) = entry.objection(process, &tensor) {
             return Err(Error::Misuse(objection));

@@ -8,6 +8,7 @@ use std::ops::Range;
 use instep_protocol::tensor::Signature;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
 
 use super::named;
 use crate::places::{Places, TENSOR_ALIGN};
@@ -60,7 +61,7 @@ pub struct Entry {
     /// `None` if the arena has no room for it.
     pub place: Option<u64>,
     /// The elements that each process has submitted.
-    written: Vec<Option<Range<u64>>>,
+    written: SmallVec<[Option<Range<u64>>; 8]>,
     /// Its index in the arena's queue, once it is there.
     pub index: Option<usize>,
 }
@@ -91,9 +92,9 @@ impl Entry {
     /// Why the group's tensor is not there in full. The arena is not zeroed, so a gap would hold an earlier step's bytes.
     pub fn flaw(&self) -> Option<String> {
         let Signature { name, shape, .. } = &self.tensor.signature;
-        let (have, lack): (Vec<usize>, Vec<usize>) =
-            (0..self.written.len()).partition(|at| self.written[*at].is_some());
-        if !lack.is_empty() {
+        if !self.is_written() {
+            let (have, lack): (Vec<usize>, Vec<usize>) =
+                (0..self.written.len()).partition(|at| self.written[*at].is_some());
             return Some(format!(
                 "the processes of this worker differ in {name:?}: it was submitted by {}, and not by {}\n\
                  hint: every process of a group must submit the same tensors",
@@ -101,8 +102,8 @@ impl Entry {
                 named(&lack)
             ));
         }
-        let parts = Vec::from_iter(self.written.iter().flatten());
-        let mut sorted = Vec::from_iter(parts.iter().filter(|part| !part.is_empty()));
+        let parts = SmallVec::<[_; 8]>::from_iter(self.written.iter().flatten());
+        let mut sorted = SmallVec::<[_; 8]>::from_iter(parts.iter().filter(|part| !part.is_empty()));
         sorted.sort_unstable_by_key(|part| part.start);
         let end = sorted.iter().try_fold(0, |end, part| (part.start == end).then_some(part.end));
         let elements: u64 = shape.iter().product();
@@ -122,7 +123,7 @@ impl Entry {
 pub struct Table {
     pub entries: Vec<Entry>,
     /// A name has several entries if it is submitted twice, which the job then reports as for any worker.
-    by_name: FxHashMap<String, Vec<usize>>,
+    by_name: FxHashMap<String, SmallVec<[usize; 1]>>,
     places: Places,
     /// Those that the processes have set.
     pub weights: Vec<Option<f64>>,
@@ -138,7 +139,7 @@ impl Table {
     }
 
     pub fn entries_named(&self, name: &str) -> &[usize] {
-        self.by_name.get(name).map_or(&[], Vec::as_slice)
+        self.by_name.get(name).map_or(&[], SmallVec::as_slice)
     }
 
     pub fn apply(&mut self, record: Record) {
@@ -152,7 +153,7 @@ impl Table {
                     tensor,
                     declared_by: process,
                     place,
-                    written: vec![None; processes],
+                    written: smallvec![None; processes],
                     index: None,
                 });
             }

@@ -1,0 +1,32 @@
+//! Lets a process that waits at a meeting run as soon as it is woken, even if data loaders keep every core busy.
+
+/// What a process does between two messages takes less.
+const SLICE_NS: u64 = 300_000;
+
+/// While it lives, this thread asks for short time slices. From Linux 6.12 on, such a thread goes to the front of the
+/// queue when it wakes, and gets no more time for that. It needs no privilege. See journal/group-goodput.md.
+pub struct PromptWaking(libc::sched_attr);
+
+impl PromptWaking {
+    /// `None` if the thread is not scheduled in the ordinary way, or the kernel refuses.
+    pub fn begin() -> Option<Self> {
+        if std::env::var_os("NOPROMPT").is_some() { return None; }
+        // SAFETY: it has only integers.
+        let mut before: libc::sched_attr = unsafe { std::mem::zeroed() };
+        // SAFETY: the kernel writes at most that many bytes.
+        let is_read = unsafe { libc::syscall(libc::SYS_sched_getattr, 0, &raw mut before, size_of_val(&before), 0) } == 0;
+        let is_ordinary = is_read && before.sched_policy == libc::SCHED_OTHER as u32;
+        (is_ordinary && set(&libc::sched_attr { sched_runtime: SLICE_NS, ..before })).then(|| Self(before))
+    }
+}
+
+impl Drop for PromptWaking {
+    fn drop(&mut self) {
+        set(&self.0);
+    }
+}
+
+fn set(attributes: &libc::sched_attr) -> bool {
+    // SAFETY: the kernel only reads them, and they have the size that it gave.
+    unsafe { libc::syscall(libc::SYS_sched_setattr, 0, std::ptr::from_ref(attributes), 0) == 0 }
+}
