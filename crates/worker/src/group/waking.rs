@@ -10,11 +10,11 @@ pub struct PromptWaking(libc::sched_attr);
 impl PromptWaking {
     /// `None` if the thread is not scheduled in the ordinary way, or the kernel refuses.
     pub fn begin() -> Option<Self> {
-        if std::env::var_os("NOPROMPT").is_some() { return None; }
         // SAFETY: it has only integers.
         let mut before: libc::sched_attr = unsafe { std::mem::zeroed() };
         // SAFETY: the kernel writes at most that many bytes.
-        let is_read = unsafe { libc::syscall(libc::SYS_sched_getattr, 0, &raw mut before, size_of_val(&before), 0) } == 0;
+        let is_read =
+            unsafe { libc::syscall(libc::SYS_sched_getattr, 0, &raw mut before, size_of_val(&before), 0) } == 0;
         let is_ordinary = is_read && before.sched_policy == libc::SCHED_OTHER as u32;
         (is_ordinary && set(&libc::sched_attr { sched_runtime: SLICE_NS, ..before })).then(|| Self(before))
     }
