@@ -4,6 +4,7 @@ import itertools
 import json
 import os
 import signal
+import threading
 
 import pytest
 import torch
@@ -14,7 +15,7 @@ from torch.distributed.tensor import DTensor, Partial, Shard
 import instep.torch
 from group_training import Recipe, check_every_step, plain_model, records_of, train
 from harness import log, wait_until
-from instep.torch._devices import device_state
+from instep.torch._devices import device_state, snapshot_copy
 
 pytestmark = pytest.mark.timeout(600)
 
@@ -158,6 +159,69 @@ def test_each_process_moves_its_share_of_the_gradients_over_the_bus(cluster, is_
         # Some steps also save a snapshot.
         moved = min(it.counts[way] / it.gradients for it in cluster.events("counted", process=process))
         assert 0.5 <= moved <= 0.55
+
+
+def count_bytes_of_many_tensors():
+    import fake_accelerator
+    import fake_collectives  # noqa: F401
+
+    device_state.MOST_FETCHED_BYTES = 0
+    torch.distributed.init_process_group("gloo")
+    # A shard has 2 MiB, like that of a 1.3B model's attention. The bias keeps it from ending where a block does.
+    model = torch.nn.Sequential(torch.nn.Linear(2048, 2048), torch.nn.Linear(2048, 2048)).to("fake")
+    fully_shard(model, mesh=torch.distributed.init_device_mesh("fake", (8,)))
+    with instep.torch.join(model, torch.optim.AdamW(model.parameters()), batch=1, clip_grad_norm=1) as job:
+        for step in job.steps(5):
+            model(torch.full((1, 2048), step.samples[0] / 100).to("fake")).sin().mean().backward()
+            step.advance()
+            share = sum(it.nbytes for it in model.parameters()) / 8
+            log("counted", step=step.number, process=job.process, counts=fake_accelerator.counts, share=share)
+            fake_accelerator.counts.clear()
+
+
+def test_each_of_eight_processes_moves_at_most_a_tenth_more_than_its_share(cluster):
+    cluster.finish(cluster.host(count_bytes_of_many_tensors, processes=8, patience=300), timeout=400)
+    for process, way in itertools.product(range(8), ["to host", "to device"]):
+        # The first step has no moments to hash before it, and some steps also save a snapshot.
+        later = [it for it in cluster.events("counted", process=process) if it.step > 1]
+        assert 1 <= min(it.counts[way] / it.share for it in later) <= 1.1
+
+
+def train_while_a_snapshot_drains(**fields):
+    """One process's copy is held up until the group has taken three more steps."""
+    may_read, held_in = threading.Event(), []
+    read, advance = snapshot_copy.SnapshotCopy.read, instep.torch.Step.advance
+
+    def held_read(copy, start, end):
+        if copy.is_frozen:
+            held_in.append(None)
+            may_read.wait()
+        return read(copy, start, end)
+
+    def counting_advance(step):
+        if held_in and next(steps_since) == 3:
+            log("drained", step=step.number)
+            may_read.set()
+        return advance(step)
+
+    if os.environ["RANK"] == "1":
+        steps_since = itertools.count()
+        snapshot_copy.SnapshotCopy.read, instep.torch.Step.advance = held_read, counting_advance
+    train(**fields)
+
+
+def test_steps_go_on_while_a_sharded_snapshot_is_drained_and_the_job_resumes_from_it(cluster):
+    fields = {"device": "fake"}
+    cluster.coordinator(patience=300, store=f"file://{cluster.dir}/store")
+    first = cluster.host(train_while_a_snapshot_drains, args=fields, processes=2)
+    [drained] = cluster.wait_events("drained", timeout=240)
+    cluster.wait_status(lambda status: status["snapshot"], "the snapshot", timeout=120)
+    first.kill()
+    last = max(event.step for event in cluster.events("applied"))
+    assert cluster.host(train, args={"steps": last + 2, **fields}, processes=2).wait(240) == 0
+    assert not cluster.events("applied", step=1, replayed=True) and drained.step > 3
+    check_every_step(cluster, **fields)
+    assert not [fault for event in cluster.events("counted") for fault in event.faults]
 
 
 def steps_with(cluster, members, count=2):

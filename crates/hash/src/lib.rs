@@ -3,6 +3,7 @@
 //! Only the loop over long inputs on x86-64 is ours, since no library both picks AVX-512 at run time and reads ahead.
 //! The rest comes from `twox-hash`, which the tests also compare with. See journal/hash.md.
 
+pub mod rounds;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 

@@ -110,6 +110,14 @@ impl OwnBytes for Flat {
     fn hash_in_place(&self, blocks: &[u64], parts: &[&[u8]]) -> Result<Option<u64>, UserError> {
         Ok(self.mirror.as_ref().map_or(Ok(None), |mirror| mirror.hash_in_place(blocks, parts))?)
     }
+
+    fn is_on_device(&self, part: &[u8]) -> bool {
+        self.mirror.as_ref().is_some_and(|mirror| mirror.has(part))
+    }
+
+    fn sums_of_rounds(&self, blocks: &[u64], parts: &[&[u8]]) -> Result<Vec<u8>, UserError> {
+        Ok(self.mirror.as_ref().expect("the parts are on a device").sums_of_rounds(blocks, parts)?)
+    }
 }
 
 /// What is slow to make, and is mostly the same from one reading of a state to the next.

@@ -7,6 +7,8 @@ use std::sync::LazyLock;
 use multiversion::multiversion;
 use twox_hash::XxHash3_64;
 
+use crate::rounds::{FIRST_SUMS, PRIME_32, merge};
+
 pub const STRIPE_BYTES: usize = 64;
 pub type Stripe = [u8; STRIPE_BYTES];
 type Words = [u64; 8];
@@ -17,19 +19,6 @@ type Secret = [u8; SECRET_BYTES];
 const BLOCK_STRIPES: usize = 16;
 /// A processor's own reading ahead stops at the end of each page.
 const READ_AHEAD_BYTES: usize = 2048;
-
-const PRIME_32: u64 = 0x9E37_79B1;
-const PRIME_64: u64 = 0x9E37_79B1_85EB_CA87;
-const FIRST_SUMS: Words = [
-    0xC2B2_AE3D,
-    PRIME_64,
-    0xC2B2_AE3D_27D4_EB4F,
-    0x1656_67B1_9E37_79F9,
-    0x85EB_CA77_C2B2_AE63,
-    0x85EB_CA77,
-    0x27D4_EB2F_1656_67C5,
-    PRIME_32,
-];
 
 static STANDARD_SECRET: LazyLock<Box<[u8]>> = LazyLock::new(|| XxHash3_64::new().into_secret());
 
@@ -67,13 +56,7 @@ impl Accumulators {
         let (mut sums, mut terms) = (self.sums, Terms::default());
         terms.add(last, &words(&self.secret[SECRET_BYTES - STRIPE_BYTES - 7..]));
         terms.add_to(&mut sums);
-        let (keys, mut hash) = (words(&self.secret[11..]), len.wrapping_mul(PRIME_64));
-        for pair in [0, 2, 4, 6] {
-            let product = u128::from(sums[pair] ^ keys[pair]) * u128::from(sums[pair + 1] ^ keys[pair + 1]);
-            hash = hash.wrapping_add(product as u64 ^ (product >> 64) as u64);
-        }
-        hash = (hash ^ hash >> 37).wrapping_mul(0x1656_6791_9E37_79F9);
-        hash ^ hash >> 32
+        merge(sums, &self.secret, len)
     }
 }
 

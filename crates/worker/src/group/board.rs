@@ -29,6 +29,8 @@ pub struct Flags {
     log_bytes: AtomicU64,
     /// When each process's excuse ends, in nanoseconds of the monotonic clock.
     excuses: [AtomicU64; MOST_PROCESSES],
+    /// How far each process has copied its bytes of a sharded snapshot.
+    pub snapshot_progress: [AtomicU64; MOST_PROCESSES],
 }
 
 pub struct Board(Mapping);

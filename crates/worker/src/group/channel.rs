@@ -285,6 +285,13 @@ impl Group {
         Self { place, owner: std::process::id(), board, mirror, peers, broken: OnceLock::new(), state }
     }
 
+    /// A head that has only the shared memory.
+    #[cfg(test)]
+    pub(super) fn without_peers(processes: usize) -> &'static Self {
+        let (place, mirror) = (Place { process: 0, processes, socket: String::new() }, Mapping::create("test", 1));
+        Box::leak(Self::new(place, Vec::new(), Board::create().unwrap(), mirror.unwrap(), Duration::ZERO).into())
+    }
+
     pub fn process(&self) -> usize {
         self.place.process
     }

@@ -11,6 +11,7 @@ use super::board::SPARE;
 use super::channel::decoded;
 use super::orders::{Attachment, Audited, Hashed, Local, Located, Order, Question, Survey, boxed, misplaced, unboxed};
 use super::pulse::Pulse;
+use super::snapshot::Arrivals;
 use crate::link::Link;
 use crate::shm::Mapping;
 use crate::watch::Watch;
@@ -27,6 +28,9 @@ pub trait Relay {
     fn fetch(&self, range: Range<u64>) -> Result<(), Error>;
 
     fn hash_blocks(&self, blocks: Range<u64>) -> Result<u64, Error>;
+
+    /// Has each process of a sharded state start to copy its bytes of these runs. The last such copy must have ended.
+    fn start_own_copies(&mut self, runs: Vec<Range<u64>>, place: u64, may_freeze: bool) -> Result<Arrivals, Error>;
 
     fn expect_audit(&mut self, step: StepNumber, duty: Duty);
 
@@ -204,6 +208,11 @@ impl<R: Replica> Relay for Head<R> {
         Ok(decoded::<Hashed>(&answers[0])?.blocks)
     }
 
+    fn start_own_copies(&mut self, runs: Vec<Range<u64>>, place: u64, may_freeze: bool) -> Result<Arrivals, Error> {
+        self.change(&Order::Copy { runs, place, may_freeze }).map_err(|error| unboxed(Error::User(error)))?;
+        Ok(Arrivals(self.local.group))
+    }
+
     fn expect_audit(&mut self, step: StepNumber, duty: Duty) {
         self.expected_audit = Some((step, duty));
     }
@@ -270,9 +279,8 @@ impl<R: Replica> Replica for Head<R> {
         self.local.state.get().is_sharded()
     }
 
-    /// Only the head's thread reads it, so a sharded state is fetched instead.
     fn device_copy(&self, parts: &[&[u8]], may_freeze: bool) -> Result<Option<Box<dyn DeviceCopy>>, UserError> {
-        if self.is_sharded() { Ok(None) } else { self.local.state.get().device_copy(parts, may_freeze) }
+        self.local.state.get().device_copy(parts, may_freeze)
     }
 
     fn has_device(&self) -> bool {

@@ -11,6 +11,8 @@
 //! | `channel`, `sockets`, `board` | the shell around the meetings: local sockets, and a shared page |
 //! | `submissions` | the shell around the table |
 //! | `head`, `orders` | the calls of the replica: how the head orders them, and what every process does |
+//! | `snapshot` | how the processes of a sharded state copy it together |
+//! | `waking` | how a process that waits gets a core at once |
 //! | `pulse` | the thread that beats, and passes notices on |
 //! | `job`, `any` | the user's calls |
 
@@ -25,6 +27,7 @@ mod model;
 mod orders;
 mod pulse;
 mod shares;
+pub(crate) mod snapshot;
 mod sockets;
 mod submissions;
 mod table;

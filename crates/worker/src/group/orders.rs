@@ -14,6 +14,7 @@ use super::channel::{Follower, Outcome, decoded};
 use super::job::SentReceipt;
 use super::pulse::Pulse;
 use super::shares::Cut;
+use super::snapshot::Progress;
 use crate::chores::Guarded;
 use crate::image::Flat;
 use crate::link::map_shared;
@@ -66,6 +67,12 @@ pub enum Order {
     Hash(Range<u64>),
     /// For a [`Survey`] of these blocks.
     Survey(Range<u64>),
+    /// Each process starts to copy its bytes of these runs of a sharded state, which go end to end at this place in the arena.
+    Copy {
+        runs: Vec<Range<u64>>,
+        place: u64,
+        may_freeze: bool,
+    },
     JudgeDifference(String),
     Restore {
         meta: String,
@@ -216,6 +223,10 @@ impl<R: Replica> Local<R> {
     pub fn change(&mut self, order: &Order) -> Outcome {
         match order {
             Order::Ask(questions) => return self.answer_all(questions),
+            &Order::Copy { ref runs, place, may_freeze } => {
+                let arena = self.attachment.get().ok_or_else(misplaced)?.arena.clone();
+                self.state.start_own_copy(runs, arena, place, may_freeze, Progress::begin(self.group))?;
+            }
             Order::JudgeDifference(difference) => {
                 return Ok(encode(&self.replica_mut().judges_difference(difference).map_err(Error::User)?));
             }

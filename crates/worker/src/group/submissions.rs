@@ -88,7 +88,9 @@ impl Submissions {
 
     /// The first entry of this name that this process has not reserved, or else a new one.
     fn entry_for(&mut self, tensor: &Declaration) -> Result<usize, Error> {
-        let known = |it: &Self| it.table.entries_named(&tensor.signature.name).iter().copied().find(|at| !it.reserved.contains(at));
+        let known = |it: &Self| {
+            it.table.entries_named(&tensor.signature.name).iter().copied().find(|at| !it.reserved.contains(at))
+        };
         if let Some(index) = known(self) {
             return Ok(index);
         }

@@ -22,6 +22,7 @@ _CHUNK_BYTES = 64 << 20
 _CHUNKS_AT_ONCE = 64
 """With these two, a hash needs about 0.5 GiB of the device's memory."""
 _ROUNDS, _STRIPES, _LANES = 256, 16, 8
+_ROUND_BYTES = _STRIPES * _LANES * 8
 _SECRET_BYTES, _LAST_STRIPES_KEY = 192, slice(121, 185)
 _LOW_HALF = (1 << 32) - 1
 
@@ -60,24 +61,46 @@ def _kernel_for(device: torch.device) -> Callable[[Array, list[Piece]], int] | N
 def accumulators(pieces: list[Piece], secrets: bytearray) -> Array:
     """XXH3's eight for each of the blocks that the pieces make up. Each block has a secret of its own."""
     device = device_of(pieces)
-    rows = np.frombuffer(secrets, np.uint8).reshape(-1, _SECRET_BYTES)
-    keys = torch.from_numpy(np.hstack([rows, rows[:, _LAST_STRIPES_KEY]]).view(np.int64)).to(device)
-    blocks_per_chunk = _CHUNK_BYTES // (_ROUNDS * _STRIPES * _LANES * 8)
+    keys = _keys(secrets, device)
+    blocks_per_chunk = _CHUNK_BYTES // (_ROUNDS * _ROUND_BYTES)
     chunks = zip(_chunks(pieces), torch.split(keys, blocks_per_chunk), strict=True)
-    sums = (_sums_of_rounds(_joined(chunk, device), its_keys) for chunk, its_keys in chunks)
+    sums = (_sums_of_blocks(_joined(chunk, device), its_keys) for chunk, its_keys in chunks)
     groups = torch.split(keys, blocks_per_chunk * _CHUNKS_AT_ONCE)
     results = [_chain(torch.cat(list(itertools.islice(sums, _CHUNKS_AT_ONCE))), each) for each in groups]
     return torch.cat(results).cpu().numpy()
 
 
-def _sums_of_rounds(data: torch.Tensor, keys: torch.Tensor) -> torch.Tensor:
+def sums_of_rounds(pieces: list[Piece], secrets: bytearray) -> Array:
+    """What each KiB adds to its block's accumulators. Each piece has a secret, and whole KiB but no block's last."""
+    device = device_of(pieces)
+    keys = _keys(secrets, device)
+    owners = np.repeat(np.arange(len(pieces), dtype=np.int32), [(end - at) // _ROUND_BYTES for _, at, end in pieces])
+    groups = torch.split(torch.from_numpy(owners).to(device), _CHUNK_BYTES // _ROUND_BYTES)
+    sums = []
+    for chunk, its_owners in zip(_chunks(pieces), groups, strict=True):
+        words = _joined(chunk, device).view(torch.int64).view(-1, _STRIPES, _LANES)
+        sums.append(_sums(words, words ^ keys.index_select(0, its_owners).unfold(1, _LANES, 1)[:, :_STRIPES]))
+    return torch.cat(sums).cpu().numpy()
+
+
+def _keys(secrets: bytearray, device: torch.device) -> torch.Tensor:
+    rows = np.frombuffer(secrets, np.uint8).reshape(-1, _SECRET_BYTES)
+    return torch.from_numpy(np.hstack([rows, rows[:, _LAST_STRIPES_KEY]]).view(np.int64)).to(device)
+
+
+def _sums_of_blocks(data: torch.Tensor, keys: torch.Tensor) -> torch.Tensor:
     """What each KiB of each block adds to that block's accumulators."""
     words = data.view(torch.int64).view(-1, _ROUNDS, _STRIPES, _LANES)
     keyed = words ^ keys.unfold(1, _LANES, 1)[:, None, :_STRIPES]
     keyed[:, -1, -1] = words[:, -1, -1] ^ keys[:, -_LANES:]
+    return _sums(words, keyed)
+
+
+def _sums(words: torch.Tensor, keyed: torch.Tensor) -> torch.Tensor:
+    """Adds up the stripes of each round, which are the last axis but one. It overwrites `keyed`."""
     high = (keyed >> 32).bitwise_and_(_LOW_HALF)
-    products = keyed.bitwise_and_(_LOW_HALF).mul_(high).sum(2)
-    return products + words.sum(2).view(-1, _ROUNDS, _LANES // 2, 2).flip(-1).flatten(-2)
+    products = keyed.bitwise_and_(_LOW_HALF).mul_(high).sum(-2)
+    return products + words.sum(-2).unflatten(-1, (_LANES // 2, 2)).flip(-1).flatten(-2)
 
 
 def _chain(sums: torch.Tensor, keys: torch.Tensor) -> torch.Tensor:
