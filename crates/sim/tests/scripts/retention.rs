@@ -144,6 +144,21 @@ fn snapshots_that_no_learner_reads_are_deleted_and_do_not_end_a_hold() {
     );
 }
 
+#[test]
+fn a_lone_worker_saves_and_resumes_the_state_of_8_billion_parameters() {
+    for store in [false, true] {
+        let setup = Setup { hosts: 1, store, state_bytes: 12 * 8_000_000_000, ..Setup::default() };
+        Setup { compute: secs(1), timings: 1, ..setup }.play(|job| {
+            job.expect_within(secs(3600), "a snapshot of a trained state", |job| job.snapshot() > Some(0));
+            let loads = job.count("snapshots loaded");
+            job.black_out();
+            job.start_all();
+            job.run_steps(3);
+            assert!(job.count("snapshots loaded") > loads);
+        });
+    }
+}
+
 /// See journal/bugs/710-slow-download-starts-again.md.
 #[test]
 fn a_download_is_finished_although_no_record_can_describe_the_steps_that_pass_meanwhile() {
