@@ -22,6 +22,7 @@ from torch.utils import _pytree, backend_registration, dlpack
 
 counts = collections.Counter()
 """The main thread's `waits`, and bytes `to host` and `to device`. Some are `not pinned` or `in the background`."""
+uncounted_streams = []
 faults = []
 memory = {"capacity": 1 << 40, "allocated": 0, "peak": 0}
 pinned = {}
@@ -203,7 +204,7 @@ def _copy(target, source, non_blocking=False):
     stream = torch.fake.current_stream()
     now = stream.launch("a copy", [source] * (not source.is_cpu), [target] * (not target.is_cpu))
     if target.is_cpu != source.is_cpu:
-        counts["to host" if target.is_cpu else "to device"] += target.nbytes
+        counts["to host" if target.is_cpu else "to device"] += target.nbytes * (stream not in uncounted_streams)
         counts["in the background"] += target.nbytes * (stream is not torch.fake._default)
         address = (target if target.is_cpu else source).data_ptr()
         ends = [end for start, end in list(pinned.items()) if start <= address < end]

@@ -15,7 +15,7 @@ from torch.distributed.tensor import DTensor, Partial, Shard
 import instep.torch
 from group_training import Recipe, check_every_step, plain_model, records_of, train
 from harness import log, wait_until
-from instep.torch._devices import device_state, snapshot_copy
+from instep.torch._devices import backends, device_state, snapshot_copy
 
 pytestmark = pytest.mark.timeout(600)
 
@@ -135,12 +135,19 @@ def test_weights_that_were_gathered_ahead_do_not_outlive_their_step(cluster):
         assert event.values == [[event.step] * 2] * 2
 
 
-def count_bytes(is_sharded):
+def begin_counting():
+    """Counts all that crosses the bus, except for snapshots, which are drained during any number of steps."""
     import fake_accelerator
     import fake_collectives  # noqa: F401
 
     device_state.MOST_FETCHED_BYTES = 0
+    fake_accelerator.uncounted_streams.append(backends.stream_for("snapshots", torch.empty(0).to("fake").device))
     torch.distributed.init_process_group("gloo")
+    return fake_accelerator
+
+
+def count_bytes(is_sharded):
+    fake_accelerator = begin_counting()
     model = torch.nn.Linear(4096, 4096, bias=False).to("fake")
     if is_sharded:
         fully_shard(model, mesh=torch.distributed.init_device_mesh("fake", (2,)))
@@ -148,7 +155,8 @@ def count_bytes(is_sharded):
         for step in job.steps(5):
             model(torch.full((1, 4096), step.samples[0] / 100).to("fake")).sin().mean().backward()
             step.advance()
-            log("counted", process=job.process, counts=fake_accelerator.counts, gradients=model.weight.nbytes)
+            counts, gradients = fake_accelerator.counts, model.weight.nbytes
+            log("counted", step=step.number, process=job.process, counts=counts, gradients=gradients)
             fake_accelerator.counts.clear()
 
 
@@ -156,17 +164,13 @@ def count_bytes(is_sharded):
 def test_each_process_moves_its_share_of_the_gradients_over_the_bus(cluster, is_sharded):
     cluster.finish(cluster.host(count_bytes, args={"is_sharded": is_sharded}, processes=2, patience=300))
     for process, way in itertools.product(range(2), ["to host", "to device"]):
-        # Some steps also save a snapshot.
-        moved = min(it.counts[way] / it.gradients for it in cluster.events("counted", process=process))
-        assert 0.5 <= moved <= 0.55
+        # The first step also has the bytes of joining.
+        later = [it for it in cluster.events("counted", process=process) if it.step > 1]
+        assert len(later) == 4 and all(0.5 <= it.counts[way] / it.gradients <= 0.55 for it in later), later
 
 
 def count_bytes_of_many_tensors():
-    import fake_accelerator
-    import fake_collectives  # noqa: F401
-
-    device_state.MOST_FETCHED_BYTES = 0
-    torch.distributed.init_process_group("gloo")
+    fake_accelerator = begin_counting()
     # A shard has 2 MiB, like that of a 1.3B model's attention. The bias keeps it from ending where a block does.
     model = torch.nn.Sequential(torch.nn.Linear(2048, 2048), torch.nn.Linear(2048, 2048)).to("fake")
     fully_shard(model, mesh=torch.distributed.init_device_mesh("fake", (8,)))
@@ -182,9 +186,8 @@ def count_bytes_of_many_tensors():
 def test_each_of_eight_processes_moves_at_most_a_tenth_more_than_its_share(cluster):
     cluster.finish(cluster.host(count_bytes_of_many_tensors, processes=8, patience=300), timeout=400)
     for process, way in itertools.product(range(8), ["to host", "to device"]):
-        # The first step has no moments to hash before it, and some steps also save a snapshot.
         later = [it for it in cluster.events("counted", process=process) if it.step > 1]
-        assert 1 <= min(it.counts[way] / it.share for it in later) <= 1.1
+        assert len(later) == 4 and 1 <= sum(it.counts[way] / it.share for it in later) / 4 <= 1.1, later
 
 
 def train_while_a_snapshot_drains(**fields):
