@@ -37,6 +37,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Workers that keep giving a step up, and what `timeout` counts](giving-a-step-up.md)
 - [The step on a GPU](gpu-step.md)
 - [A grid of stable slots](grid.md)
+- [The main job's goodput in groups](group-goodput.md)
 - [The runtime's side of a worker with several processes](group-runtime.md)
 - [Proving the token, and TLS without certificates](handshake.md)
 - [The loop of the hash](hash.md)

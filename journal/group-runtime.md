@@ -11,14 +11,14 @@ The coordinator, the messages between machines and the saved format were not to 
 | --- | --- | --- |
 | Who decides? | Process 0, the head, has the only `Worker` machine. That machine decides by timing, so K copies would disagree. | `group/job.rs` |
 | When? | Only at meetings, where every process waits in a call of the job. A plain `submit` may start a snapshot's copy, which in a group would meet a collective. | `group/meeting.rs` |
-| How does the state change? | Each call of the head's replica becomes an order, which every process carries out on its own replica, with the same code. | `group/orders.rs` |
+| How does the state change? | Each call of the head's replica becomes an order, which every process carries out on its own replica, with the same code. | `group/head.rs`, `group/orders.rs` |
 | Who hands a tensor to the agent? | The last process to submit it, with no meeting, so rounds overlap with the backward pass. | `group/table.rs` |
 | Who is alive? | Each process beats in the arena, and the worker is awake only when all have. | `agent/locals.rs` |
 | What if one ends? | The head leaves the job as soon as a socket hangs up. The launcher kills the rest, and starts all with a new rendezvous. | `agent/processes.rs` |
 
 ## Options that were weighed
 **Sockets or shared memory for the meetings.** The plan was a futex in shared memory. A local socket costs two system calls more for each message, but it shows a death at once, carries the files of the heap and the arena, and frames messages of any size.
-A step has about nine round trips: the offer, `advance`, two readings of the state, four hashes and `apply`. With one tensor, the median step took 1.5 ms for a plain worker, 3.0 ms at K = 2 and 3.9 ms at K = 4, on a busy machine. That is about 1% of the main job's step, so the futex was not built.
+A step then had about nine round trips, and [now has four](group-goodput.md). With one tensor, the median step took 1.5 ms for a plain worker, 3.0 ms at K = 2 and 3.9 ms at K = 4, on a busy machine. That is about 1% of the main job's step, so the futex was not built.
 
 **Declaring the tensors, or a log.** The plan had the head reserve every gradient as a step begins, and publish each once it had K marks. But the head is in the library only during its own calls, so each tensor would leave one call late, and the core API lets any thread submit any name.
 Now the processes append records to one log in shared memory, and each folds all of them into the same table. The places in the arena follow from the log's order, so nothing is declared.
@@ -50,7 +50,15 @@ The end of an evaluation is none either: a process may get there with an error w
 
 ## The room for slices
 A lone worker copies its whole state for a snapshot, and the arena had 64 GiB for that. The agent maps every arena, so 1 TiB for all would not fit its 128 TiB of addresses. The room is now 8 TiB divided by `--workers`, between 64 GiB and 1 TiB.
-The kernel keeps the page tables of every address that was used, so a state goes round only three times its size, or 64 GiB. The placement is tested for 96 GB; no state of that size has been saved.
+The kernel keeps the page tables of every address that was used, so a state goes round only three times its size, or 64 GiB. A real job with 96 GB would hold it in memory three times over, which no test machine had, so it is tested in parts.
+
+| part | test |
+| --- | --- |
+| Eight processes' threads copy 96 GB into a lone worker's arena, and the head hashes and reports 4,096 slices. Each checksum is compared with that of the expected bytes, and the slice is then freed. It took 87 s and 1.4 GB on eight busy cores. | `cargo test --release -p instep-worker 8_billion -- --ignored` |
+| Successive snapshots of that size don't overlap. | `a_lone_worker_stages_the_state_of_8_billion_parameters_clear_of_the_last` |
+| The coordinator and the host save it, with and without a store, and resume from it after a blackout. The simulator only counts the bytes. | `a_lone_worker_saves_and_resumes_the_state_of_8_billion_parameters` |
+
+The agent's writing and loading of so many real bytes has not run.
 
 ## How it is checked
 - `group/model.rs` runs the real rulings in every interleaving of two and of three processes that make any calls and may die: 9,124 and 1,052,984 states. It moves the messages itself, so the sockets' code is covered only by real processes.
@@ -59,7 +67,7 @@ The kernel keeps the page tables of every address that was used, so a state goes
 - Four mistakes were planted, and each failed its test: a worker that is awake if any process is, no comparison of the processes' hashes, no check that parts cover a tensor, and no padding.
 
 ## Goodput
-The main job's goodput with groups of four should be within 0.02 of that without. **It is 0.16 lower, and 0.02 to 0.03 lower with a core for each process.** 169f3958 ran `lumenfold-s3.toml` for 62 s on a quiet AMD EPYC with 32 cores, with 512 processes and the same samples either way.
+The main job's goodput with groups of four should be within 0.02 of that without. **It was 0.16 lower, and 0.02 to 0.03 lower with a core for each process.** 169f3958 ran `lumenfold-s3.toml` for 62 s on a quiet AMD EPYC with 32 cores, with 512 processes and the same samples either way.
 The groups had `--set fleet.workers_per_host=4 --set fleet.processes_per_worker=4 --set step.samples_per_worker=32`. [The record](runs/goodput-with-the-watch.md#with-the-later-changes) has the other figures of these runs.
 
 | seeds 8101 to 8103 | goodput | a mean step's delivery, ms | its wait for stragglers, ms |
@@ -84,7 +92,7 @@ Before that came these single runs of `lumenfold.toml`, cut down to eight shared
 | 4, 20 | 0.915 | 0.886 | 0.932 |
 
 In the second row, the time from the verdict to the next step was 34 ms with groups and 13 ms without, of which the stand-in's clock gave 10 ms back. That stretch has about ten round trips, and each waits for the slowest of four processes to get a core.
-The next thing to try is one order for `apply`, the reading of the state and all of its hashes.
+[A later page](group-goodput.md) traces all this, and has the present figures.
 
 ## Limits
 - A mean over processes is rounded before the mean over workers, also one of integers. `mean` counts a group as one worker.

@@ -21,6 +21,22 @@ A process whose copy of a replicated value differs gets another hash than the he
 
 **K is in each step, and not in the state.** The design had it among the settings, which would have made the hash depend on it. A step now submits an empty tensor whose name has K. Members that differ get a mismatch, a replay with another K is refused, and after `instep stop` there is nothing to replay, so no flag is needed.
 
+**Blocks with several owners.** Each process fetched its bytes of them whenever the state was hashed, which is up to 256 KiB for each cut array. That cost does not shrink with K, as the gradients' share does.
+
+| option | verdict |
+| --- | --- |
+| Send those bytes to one owner's device. | It puts a collective into every hash, and without NVLink that crosses the bus too. |
+| Pass XXH3's accumulators from owner to owner. | Each owner waits for the last, and a small array has K of them. |
+| Send the sums of each KiB. | Chosen. XXH3 adds eight sums for each KiB, which depend only on its bytes and the block's seed. So a device sends 64 bytes for it, and the owner chains them on the CPU (`crates/hash/src/rounds.rs`). Only a KiB that is cut, and a block's last, are fetched. |
+
+Eight processes with shards of 2 MiB under AdamW, as a lone group that hashes everything twice in a step, sent 1.75 times their share of the gradients to the simulated host. They now send 1.06, and the last one 1.07, and receive 1.01. A test holds them to 1.1.
+A 1.3B model's shards are 2 to 8 MiB at K = 8, so that is its worst case. The time of the sums on a GPU was not measured.
+
+**Snapshots.** They were fetched at a meeting into the shared mirror, and copied from there into the arena. So the loop waited for the bus, and the host held the state once more.
+Now each process clones its own rows on its device, as [a plain worker does](gpu-step.md), and a thread writes them straight to their places in the arena (`group/snapshot.rs`). It posts how far it has got in shared memory, and a thread of the head hashes and reports a slice once all are past it.
+Rows in host memory, or on a device without room for a clone, take the same path, and that process's next `apply` waits for its own thread. A new snapshot waits for the last one's threads, so one word for each process is enough.
+A test holds one process's thread while the group takes three steps, and then resumes from that snapshot. Its speed on a GPU was not measured.
+
 ## The gradients
 | | sharded | replicated |
 | --- | --- | --- |
@@ -83,6 +99,4 @@ A profile of 400 sharded parameters under AdamW showed the description of the `D
 
 ## What is left
 - No GPU has run any of this. `tests/gpu/sharded.py` is ready for one, with one process on NCCL and two on Gloo. Only PyTorch 2.16 has run it, and `_groups/fsdp.py` reads private attributes.
-- A block of the state with several owners crosses the bus whenever the whole state is hashed. That is up to 256 KiB for each cut array and process: by arithmetic about a quarter of a process's gradients for a 1.3B model at K = 8, and a twentieth for an 8B one. XXH3's sums for each KiB are independent, so a device could send 64 bytes in place of each.
-- A snapshot of a sharded state is fetched at a meeting, and is not frozen on the device.
 - A sharded job can't gain a sharded part of `extra_state`, and an unsharded job's snapshot can't be loaded into shards. The second needs only a rule for which moments are cut.

@@ -20,7 +20,7 @@ The members still hash their shares after `apply` and at the end of each step. S
 | --- | --- |
 | Another mapping of the same pages | Only private, anonymous pages are watched. |
 | A device's writes | Nothing is watched in a process that has mapped a device or pinned memory. That is looked up when the arrays move, and every 64 results. |
-| A replica whose arrays are not all of its state | Only one that gives `keep_arrays` is watched: that of `instep.join`, and the stand-in's. A group of processes is not. |
+| A replica whose arrays are not all of its state | Only one that gives `keep_arrays` is watched: that of `instep.join`, and the stand-in's. In a group, [each process watches its own](group-goodput.md), unless the state is sharded. |
 | PyTorch frees or moves a storage that a view refers to | `instep.torch` is never watched. |
 | The loop replaces an array | The result's arrays are kept until the next `apply`. |
 | Pages are discarded or remapped | `PAGEMAP_SCAN` shows that they have lost their protection. A worker that then needs the hash fails with a `UsageError`. |

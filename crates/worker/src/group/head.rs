@@ -62,6 +62,8 @@ pub struct Head<R> {
     answered: VecDeque<(Question, Vec<Vec<u8>>)>,
     /// Of the last result that was secured, unless some process has yet to hash it.
     whole_result: Option<Hashes>,
+    /// Some process watches the result of the last `apply`.
+    is_watched: bool,
 }
 
 impl<R: Replica> Head<R> {
@@ -73,6 +75,7 @@ impl<R: Replica> Head<R> {
             expected_audit: None,
             answered: VecDeque::new(),
             whole_result: None,
+            is_watched: false,
         }
     }
 
@@ -230,7 +233,8 @@ impl<R: Replica> Relay for Head<R> {
     fn secure_result(&mut self, step: StepNumber) -> Result<bool, Error> {
         let answers: Vec<Option<Hashes>> = self.ask(Question::Secure(step), None)?;
         self.compare_results(&Vec::from_iter(answers.into_iter().flatten()))?;
-        Ok(self.whole_result.is_none())
+        self.is_watched = self.whole_result.is_none();
+        Ok(self.is_watched)
     }
 
     fn audit_result(&mut self) -> Result<Hashes, Error> {
@@ -251,7 +255,7 @@ impl<R: Replica> Relay for Head<R> {
 
     fn pause_watch(&mut self) {
         self.watch().pause();
-        if self.whole_result.is_none() {
+        if self.is_watched {
             self.local.group.pause_watches();
         }
     }
@@ -318,6 +322,7 @@ impl<R: Replica> Replica for Head<R> {
         let &Update { step, epoch, replayed, is_format_4, ref tensors } = update;
         let tensors = Located::all_of(self.local.heap()?, tensors)?;
         self.agreed.get_mut().clear();
+        self.is_watched = false;
         let audit = self.take_expected_audit().into_iter();
         let then = Vec::from_iter(
             audit.flat_map(|(next, duty)| [Question::Prepare, Question::Audit(next, duty), Question::Secure(next)]),

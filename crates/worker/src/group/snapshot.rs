@@ -222,7 +222,7 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "it takes a minute"]
+    #[ignore = "it takes about 90 s"]
     fn a_lone_group_copies_the_state_of_8_billion_parameters() {
         assert_eq!(save(600, 20_000_000, u64::MAX), 12 * 8_000_000_000);
     }
