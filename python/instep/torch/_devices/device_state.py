@@ -100,7 +100,7 @@ def _sums(words: torch.Tensor, keyed: torch.Tensor) -> torch.Tensor:
     """Adds up the stripes of each round, which are the last axis but one. It overwrites `keyed`."""
     high = (keyed >> 32).bitwise_and_(_LOW_HALF)
     products = keyed.bitwise_and_(_LOW_HALF).mul_(high).sum(-2)
-    return products + words.sum(-2).unflatten(-1, (_LANES // 2, 2)).flip(-1).flatten(-2)
+    return products + words.sum(-2).view(-1, 2).flip(-1).view_as(products)
 
 
 def _chain(sums: torch.Tensor, keys: torch.Tensor) -> torch.Tensor:
