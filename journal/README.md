@@ -22,6 +22,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [DiLoCo](diloco.md)
 - [A host's disk: what a synced write costs](disk.md)
 - [Making a drill's faults real](drill-faults.md)
+- [Drills of a user's own program](drills-of-a-program.md)
 - [Releasing a step before the ledger has it](early-release.md)
 - [What "finished" means](end-of-a-loop.md)
 - [Sharing an evaluation out](evaluation.md)

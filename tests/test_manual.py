@@ -103,7 +103,7 @@ def test_a_fleet_is_set_up_watched_repaired_and_stopped_as_the_manual_says(clust
 @pytest.mark.own_cores
 def test_the_drill_of_the_manual_passes(cluster):
     (cluster.dir / "workloads").symlink_to(ROOT / "workloads")
-    (drill,) = samples("drill.md", "sh")
+    drill, _ = samples("drill.md", "sh")
     assert "report.html" in Operator(cluster).run(drill)
 
 

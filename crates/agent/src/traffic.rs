@@ -41,6 +41,8 @@ impl Traffic {
         let counts = instep_net::network_counts();
         moved.add(Flow::Messages, counts.messages);
         moved.add(Flow::Handshakes, counts.handshakes);
+        moved.add(Flow::Sent, counts.sent_bytes);
+        moved.add(Flow::Received, counts.received_bytes);
         moved
     }
 }

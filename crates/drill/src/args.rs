@@ -1,5 +1,6 @@
 //! The flags of `instep drill`.
 
+use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 
 use instep_workload::Workload;
@@ -36,11 +37,14 @@ pub struct Args {
     #[arg(long, value_name = "KEY=VALUE")]
     pub set: Vec<String>,
     /// Which worker API the stand-ins use
-    #[arg(long, value_name = "API", default_value = "rust")]
+    #[arg(long, value_name = "API", default_value = "rust", conflicts_with = "program")]
     pub stand_in: StandIn,
     /// The interpreter of Python and PyTorch stand-ins [default: the one beside this program, or python3]
-    #[arg(long, value_name = "PATH")]
+    #[arg(long, value_name = "PATH", conflicts_with = "program")]
     pub python: Option<PathBuf>,
+    /// How long PROGRAM may take until every worker has joined and the calm pace is measured
+    #[arg(long, value_name = "SECONDS", default_value_t = 600, requires = "program", value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    pub start_timeout: u64,
     /// Where the machines' disks go; they are removed at the end [default: in --out]
     #[arg(long, value_name = "DIR")]
     pub data: Option<PathBuf>,
@@ -73,6 +77,9 @@ pub struct Args {
     pub security: instep_net::SecurityArgs,
     #[command(flatten)]
     pub spread: Spread,
+    /// Your training program, as you give it to `instep run`. It is run in place of the stand-ins
+    #[arg(last = true)]
+    pub program: Vec<OsString>,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -101,11 +108,27 @@ impl Args {
         self.coordinator_flags.iter().any(|flags| flags.contains("--max-workers"))
     }
 
+    /// Refuses further flags that would lead a process of the drill to another job, or to its ledger or store.
+    pub(crate) fn check_flags(&self) -> Result<(), String> {
+        let flags = self.coordinator_flags.iter().chain(&self.agent_flags).flat_map(|flags| flags.split_whitespace());
+        let mut names = flags.filter_map(|flag| flag.split('=').next());
+        match names.find(|name| ["--store", "--etcd", "--join"].contains(name)) {
+            None => Ok(()),
+            Some(name) => Err(format!(
+                "{name} can't be passed on, since a drill must not touch a real job\n\
+                 hint: the drill starts its own coordinators, etcd and store. For an empty store of yours, give it --store"
+            )),
+        }
+    }
+
     /// The workload as it is to be run.
     pub fn load_workload(&self) -> Result<Workload, String> {
         let seed = self.seed.map(|seed| format!("seed={seed}"));
         let duration = self.duration.map(|seconds| format!("duration_s={seconds:?}"));
-        let overrides: Vec<_> = self.set.iter().cloned().chain(seed).chain(duration).collect();
+        let mut overrides: Vec<_> = self.set.iter().cloned().chain(seed).chain(duration).collect();
+        if !self.program.is_empty() {
+            overrides.extend(crate::program::UNUSED_TABLES.map(String::from));
+        }
         let loaded =
             match BUILT_IN.iter().find(|(name, _)| self.workload == Path::new(name) && !self.workload.is_file()) {
                 Some((_, text)) => Workload::parse(text, &overrides),

@@ -4,7 +4,7 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, TcpListener, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
-use instep_workload::events::HISTORIES;
+use instep_workload::events::{HISTORIES, PROGRAM_RECORD};
 
 use crate::args::Spread;
 use crate::plan::Node;
@@ -171,13 +171,21 @@ impl Layout {
         self.data.join(node.to_string())
     }
 
-    /// A host's workers write to the log of their agent.
+    /// A host's stand-ins write to the log of their agent.
     pub fn log(&self, node: Node, etcd: bool) -> PathBuf {
         self.out.join(LOGS).join(format!("{}{node}{}.log", self.log_prefix, if etcd { "-etcd" } else { "" }))
     }
 
     pub fn history(&self, label: &str) -> PathBuf {
         self.out.join(HISTORIES).join(format!("{label}.history"))
+    }
+
+    pub fn program_log(&self, label: &str) -> PathBuf {
+        self.out.join(LOGS).join(format!("{label}.log"))
+    }
+
+    pub fn program_record(&self, label: &str) -> PathBuf {
+        self.out.join(HISTORIES).join(format!("{label}.{PROGRAM_RECORD}"))
     }
 
     pub fn socket(&self, node: Node) -> PathBuf {

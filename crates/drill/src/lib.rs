@@ -1,4 +1,4 @@
-//! `instep drill`: starts a whole cluster of stand-ins, puts it through a workload's faults, and has the run judged.
+//! `instep drill`: starts a whole cluster of stand-ins or of a user's program, puts it through a workload's faults, and has the run judged.
 //!
 //! `plan` decides what happens to whom, `rig` does it to real processes, and `runner` keeps the time between them.
 //! The drill never tells the runtime about a fault, and the verdict comes from the workers' histories alone.
@@ -10,7 +10,9 @@ mod init;
 mod layout;
 mod news;
 mod plan;
+mod program;
 mod progress;
+mod receipts;
 mod recorder;
 mod resume;
 mod rig;
@@ -46,11 +48,11 @@ fn drill(args: &Args) -> Result<u8, String> {
     let ending = setup::perform(args, args.load_workload()?)?;
     let code = match ending {
         Ending::Completed => 0,
-        Ending::Flawed => BAD_INPUT,
+        Ending::Flawed | Ending::ProgramFinished => BAD_INPUT,
         Ending::Interrupted => INTERRUPTED,
-        Ending::NeverStarted => VIOLATION,
+        Ending::NeverStarted | Ending::ProgramFailed => VIOLATION,
     };
-    if ending == Ending::NeverStarted {
+    if matches!(ending, Ending::NeverStarted | Ending::ProgramFailed) {
         writeln!(stderr(), "hint: the processes' logs are in {}", args.out.join(layout::LOGS).display()).ok();
     }
     if args.spread.start_at.is_some() {
@@ -66,7 +68,7 @@ fn drill(args: &Args) -> Result<u8, String> {
         instep_report::write(std::slice::from_ref(&args.out), &args.out).map_err(|error| error.to_string())?;
     let (code, verdict) = match ending {
         Ending::Interrupted => (code, "interrupted"),
-        Ending::Flawed if summary.violations.is_empty() => (code, "failed"),
+        Ending::Flawed | Ending::ProgramFinished if summary.violations.is_empty() => (code, "failed"),
         _ if ending == Ending::Completed && summary.passed() => (code, "passed"),
         _ => (VIOLATION, "failed"),
     };

@@ -8,6 +8,10 @@ pub enum News {
     /// The etcd member of this control machine has come back, and votes.
     Voting(u32),
     Exited(String),
+    /// A worker of a user's program has ended by itself.
+    ProgramEnded {
+        is_success: bool,
+    },
     /// An order could not be carried out. It is on record.
     Failed(String),
     Interrupted,

@@ -43,6 +43,7 @@ impl Recorder {
         match &event {
             Event::Error { message } => self.news.send(News::Failed(message.clone())).ok(),
             Event::Exited { name, how } => self.news.send(News::Exited(format!("{name} ended by itself ({how})"))).ok(),
+            &Event::ProgramEnded { is_success, .. } => self.news.send(News::ProgramEnded { is_success }).ok(),
             _ => None,
         };
         self.records.send(Record { t_us, event }).ok();

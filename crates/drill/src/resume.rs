@@ -7,12 +7,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use instep_check::history::{Follower, Record};
 use instep_workload::events::Event;
 use instep_workload::{Batch, Workload};
 
 use crate::news::News;
 use crate::plan::{Node, Order};
+use crate::receipts::Receipts;
 use crate::runner::{Clock, Ending, GLANCE, Runner, WHILE_STARTING};
 use crate::watch::Wish;
 
@@ -53,7 +53,9 @@ impl Runner<'_> {
 
     fn allow_repair(&self) -> Result<(), Interrupted> {
         let Some(damaged_at) = self.state.damaged_at() else { return Ok(()) };
-        let deadline = damaged_at + time_to_repair(self.workload);
+        let deadline = damaged_at
+            + time_to_repair(self.workload)
+            + if self.state.has_program() { self.patience() } else { Duration::ZERO };
         if let Some(left) = deadline.checked_duration_since(Instant::now()) {
             self.tell(&format!("giving the job another {:.0} s to repair its store", left.as_secs_f64()));
             self.ask_every(10 * GLANCE, true);
@@ -70,12 +72,12 @@ impl Runner<'_> {
         let labels: Vec<String> = workers.map(|(_, label)| label).collect();
         let spread = labels.iter().step_by(labels.len().div_ceil(WATCHED).max(1));
         let mut followers: Vec<_> =
-            spread.filter_map(|label| Follower::open(&self.layout.history(label)).ok()).collect();
+            spread.filter_map(|label| Receipts::open(&self.layout, label, self.state.has_program()).ok()).collect();
         // The receipts that are already there are too old.
-        followers.iter_mut().for_each(|follower| drop(follower.read_new()));
+        followers.iter_mut().for_each(|follower| _ = follower.has_new());
         let deadline = Instant::now() + self.patience();
         while self.agenda.could_step() && !followers.is_empty() && Instant::now() < deadline {
-            if followers.iter_mut().any(has_new_receipt) {
+            if followers.iter_mut().any(Receipts::has_new) {
                 break;
             }
             self.wait(RECEIPT_POLL)?;
@@ -113,7 +115,7 @@ impl Runner<'_> {
         rig.carry_out(vec![
             (control, Order::Boot { workers: 0 }),
             (host, Order::Boot { workers: 1 }),
-            (host, Order::Launch { label: LABEL.to_owned(), factor }),
+            (host, Order::Launch { label: LABEL.to_owned(), slot: 0, factor }),
         ])?;
         let leader = layout.address(control).to_string();
         self.wish.send_replace(Wish { controls: vec![(0, leader.clone())], every: 5 * GLANCE });
@@ -121,8 +123,8 @@ impl Runner<'_> {
         let (deadline, mut follower) = (Instant::now() + 4 * self.patience(), None);
         let mut waiting_for = "no leader answered".to_owned();
         let failure = loop {
-            follower = follower.or_else(|| Follower::open(&layout.history(LABEL)).ok());
-            if follower.as_mut().is_some_and(has_new_receipt) {
+            follower = follower.or_else(|| Receipts::open(&layout, LABEL, self.state.has_program()).ok());
+            if follower.as_mut().is_some_and(Receipts::has_new) {
                 break None;
             }
             match self.news.recv_timeout(WHILE_STARTING) {
@@ -131,6 +133,7 @@ impl Runner<'_> {
                     return Ok(Ending::Interrupted);
                 }
                 Ok(News::Exited(why) | News::Failed(why)) => break Some(why),
+                Ok(News::ProgramEnded { .. }) => return Ok(Ending::Completed),
                 Ok(News::Status(_, status)) if status.leader.as_ref() == Some(&leader) => {
                     waiting_for = status.waiting_for.unwrap_or_default();
                     if status.data_lost {
@@ -158,8 +161,4 @@ impl Runner<'_> {
     fn tell(&self, text: &str) {
         self.progress.tell(self.clock.map(Clock::now), text);
     }
-}
-
-fn has_new_receipt(follower: &mut Follower) -> bool {
-    follower.read_new().is_ok_and(|records| records.iter().any(|record| matches!(record, Record::Receipt(_))))
 }

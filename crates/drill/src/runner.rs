@@ -8,10 +8,12 @@ use instep_protocol::status::Status;
 use instep_workload::events::{Applied, Event, now_us};
 use instep_workload::{Do, During, Target, Workload};
 
+use crate::args::{Args, StandIn};
 use crate::cpu::CpuTimes;
 use crate::layout::Layout;
 use crate::news::News;
 use crate::plan::{Action, Agenda, Backlog, Hold, Node, Order, StoreOrder, Turn, applied, shortlist};
+use crate::program::Calm;
 use crate::progress::Progress;
 use crate::recorder::Recorder;
 use crate::rig::Rig;
@@ -25,6 +27,7 @@ use crate::watch::Wish;
 const SECOND: Duration = Duration::from_secs(1);
 pub const GLANCE: Duration = Duration::from_millis(100);
 pub const WHILE_STARTING: Duration = Duration::from_millis(25);
+const LEAST_PATIENCE: Duration = Duration::from_secs(15);
 const SAMPLE_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +37,15 @@ pub enum Ending {
     Flawed,
     Interrupted,
     NeverStarted,
+    /// A worker of a user's program has ended by itself, with an error or without.
+    ProgramFailed,
+    ProgramFinished,
+}
+
+impl Ending {
+    pub fn of_program(is_success: bool) -> Self {
+        if is_success { Self::ProgramFinished } else { Self::ProgramFailed }
+    }
 }
 
 /// Time in the schedule. It doesn't follow the wall clock once it is set, so a clock that is stepped moves no fault.
@@ -74,6 +86,10 @@ pub struct State {
     capped: bool,
     /// Workers in Python may take seconds to start, and some take far longer than others. So the schedule waits for all.
     awaits_fleet: bool,
+    /// How long a user's program may take to start. `None` with stand-ins.
+    start_timeout: Option<Duration>,
+    /// How long it has taken, with the calm steps.
+    start_took: Option<Duration>,
     latest: Option<Box<Status>>,
     /// When a status was last recorded.
     recorded: Option<Instant>,
@@ -84,8 +100,14 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(capped: bool, awaits_fleet: bool) -> Self {
-        Self { capped, awaits_fleet, ..Self::default() }
+    pub fn new(args: &Args) -> Self {
+        let start_timeout = (!args.program.is_empty()).then(|| Duration::from_secs(args.start_timeout));
+        let awaits_fleet = start_timeout.is_some() || args.stand_in != StandIn::Rust;
+        Self { capped: args.caps_workers(), awaits_fleet, start_timeout, ..Self::default() }
+    }
+
+    pub fn has_program(&self) -> bool {
+        self.start_timeout.is_some()
     }
 
     /// When an object of the store was last damaged.
@@ -121,7 +143,7 @@ impl Runner<'_> {
         let ending = if is_sound && self.can_resume() {
             self.destroy_and_resume()
         } else {
-            if ending != Ending::NeverStarted {
+            if !matches!(ending, Ending::NeverStarted | Ending::ProgramFailed) {
                 self.wind_down();
             }
             ending
@@ -142,25 +164,36 @@ impl Runner<'_> {
 
     /// A time in which anything that isn't stuck has happened, even on a crowded machine.
     pub fn patience(&self) -> Duration {
+        if let Some(start_timeout) = self.state.start_timeout {
+            return LEAST_PATIENCE + self.state.start_took.unwrap_or(start_timeout);
+        }
         let Workload { fleet, model, step, .. } = self.workload;
         let peak: u32 = (0..fleet.hosts).map(|host| fleet.workers_on(host)).sum();
         let bytes = (model.bytes + model.state_bytes()) as f64 * f64::from(peak) / f64::from(self.layout.place().1);
-        Duration::from_secs_f64((15.0 + step.compute_ms / 100.0 + bytes / 2e8).min(1e6))
+        LEAST_PATIENCE + Duration::from_secs_f64((step.compute_ms / 100.0 + bytes / 2e8).min(1e6))
     }
 
     fn await_first_commit(&mut self) -> Result<Clock, Ending> {
-        let (began, patience) = (Instant::now(), 4 * self.patience());
+        let (began, patience) = (Instant::now(), self.state.start_timeout.unwrap_or(4 * self.patience()));
+        let mut calm = self.state.has_program().then(Calm::default);
         self.ask_every(WHILE_STARTING, true);
         let why = loop {
             match self.news.recv_timeout(patience.saturating_sub(began.elapsed())) {
                 Ok(News::Status(leader, status)) if status.committed.0 > 0 && self.has_gathered(&status) => {
-                    self.set_leader(leader);
-                    break None;
+                    if calm.as_mut().is_none_or(|calm| calm.is_over(status.agreed)) {
+                        self.set_leader(leader);
+                        break None;
+                    }
+                    self.state.latest = Some(status);
                 }
+                Ok(News::ProgramEnded { is_success }) => return Err(Ending::of_program(is_success)),
                 Ok(News::Status(_, status)) => self.state.latest = Some(status),
                 Ok(News::Exited(what) | News::Failed(what)) => break Some(what),
                 Ok(News::Voting(_)) => {}
                 Ok(News::Interrupted) => return Err(Ending::Interrupted),
+                Err(_) if self.state.latest.as_ref().is_some_and(|it| it.committed.0 > 0 && self.has_gathered(it)) => {
+                    break Some(format!("too few steps had measured its calm pace after {} s", patience.as_secs()));
+                }
                 Err(_) if self.state.latest.as_ref().is_some_and(|status| status.committed.0 > 0) => {
                     break Some(format!("some workers had not joined after {} s", patience.as_secs()));
                 }
@@ -172,12 +205,16 @@ impl Runner<'_> {
             }
         };
         if let Some(why) = why {
-            self.fail(format!("the job didn't start: {why}"));
+            let has_timed_out = self.state.has_program() && began.elapsed() >= patience;
+            let hint = if has_timed_out { "\nhint: if the program needs longer, raise --start-timeout" } else { "" };
+            self.fail(format!("the job didn't start: {why}{hint}"));
             return Err(Ending::NeverStarted);
         }
         self.recorder.record(Event::Start);
         self.clock = Some(Clock::reading(0.0));
-        self.progress.tell(Some(0.0), &format!("first commit, after {:.1} s", began.elapsed().as_secs_f64()));
+        self.state.start_took = Some(began.elapsed());
+        let what = if calm.is_some() { "the calm pace is measured" } else { "first commit" };
+        self.progress.tell(Some(0.0), &format!("{what}, after {:.1} s", began.elapsed().as_secs_f64()));
         Ok(Clock::reading(0.0))
     }
 
@@ -220,6 +257,7 @@ impl Runner<'_> {
                 }
                 Ok(News::Voting(control)) => self.agenda.saw_voting(control),
                 Ok(News::Exited(what)) => self.progress.warn(Some(now), &what),
+                Ok(News::ProgramEnded { is_success }) => return Ending::of_program(is_success),
                 Ok(News::Failed(why)) => {
                     self.state.flawed = true;
                     self.progress.warn(Some(now), &format!("error: {why}"));
@@ -398,6 +436,7 @@ impl Runner<'_> {
                     }
                     return Err(Ending::Interrupted);
                 }
+                Ok(News::ProgramEnded { .. }) => return Ok(false),
                 _ => {}
             }
         }

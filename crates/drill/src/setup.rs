@@ -17,7 +17,7 @@ use crate::rig::{Commands, Janitor, Needs, Rig};
 use crate::runner::{Clock, Ending, Runner, State};
 use crate::store::Store;
 use crate::unused_store::Share;
-use crate::{folders, unused_store, watch};
+use crate::{folders, program, unused_store, watch};
 
 /// Runs this machine's share of the drill. When it returns, nothing of the cluster is left.
 pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
@@ -38,6 +38,11 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
             "--start-at is too far off, or the drill is already over\nhint: it is in seconds since 1970".to_owned()
         );
     }
+    args.check_flags()?;
+    program::check(&args.program)?;
+    let has_program = !args.program.is_empty();
+    let changes = if has_program { program::adapt_faults(&mut workload) } else { Vec::new() };
+    changes.iter().for_each(|change| progress.warn(None, change));
     // A bad trace should be reported before an earlier drill's results are cleared away.
     note_starting_hosts(&mut workload)?;
     for fault in Agenda::new(&workload, false, "")?.idle_faults() {
@@ -99,10 +104,14 @@ pub fn perform(args: &Args, mut workload: Workload) -> Result<Ending, String> {
     let (machine, machines) = layout.place();
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
     recorder.record(Event::Launch { machine, machines, cores, capped: args.caps_workers() });
+    if has_program {
+        let command = args.program.iter().map(|word| word.to_string_lossy().into_owned()).collect();
+        recorder.record(Event::Program { command, changes });
+    }
     start_at.into_iter().for_each(|start_at| recorder.record_at((start_at * 1e6) as u64, Event::Start));
     progress.tell(None, &introduce(&workload));
 
-    let (workload, state) = (&workload, State::new(args.caps_workers(), args.stand_in != StandIn::Rust));
+    let (workload, state) = (&workload, State::new(args));
     let runner =
         Runner { workload, layout: layout.clone(), agenda, rig, store, recorder, news, wish, progress, clock, state };
     let ending = runner.run();
@@ -166,7 +175,8 @@ fn lay_out(args: &Args, workload: &Workload) -> Result<Layout, String> {
 }
 
 fn secure_disks(args: &Args, workload: &mut Workload, layout: &Layout, progress: &Progress) -> Result<Needs, String> {
-    match Needs::of(workload).prepare_disks(layout) {
+    let has_program = !args.program.is_empty();
+    match Needs::of(workload, has_program).prepare_disks(layout) {
         Err(_) if args.kill_for_power_loss && workload.faults.iter().all(|fault| fault.kind != Do::DiskFull) => {
             progress.warn(
                 None,
@@ -180,7 +190,7 @@ fn secure_disks(args: &Args, workload: &mut Workload, layout: &Layout, progress:
         }
         outcome => outcome?,
     }
-    Ok(Needs::of(workload))
+    Ok(Needs::of(workload, has_program))
 }
 
 fn commands(args: &Args, workload: &Workload) -> Result<Commands, String> {
@@ -196,6 +206,7 @@ fn commands(args: &Args, workload: &Workload) -> Result<Commands, String> {
             .then(|| args.python.clone().unwrap_or_else(|| python_beside(&program))),
         torch: args.stand_in == StandIn::Torch,
         program,
+        user_program: args.program.clone(),
         etcd: etcd.map_err(|error| format!("{error}\nhint: with --set fleet.coordinators=1, a drill needs none"))?,
         rejoining: false,
         fleet: workload.fleet.clone(),
@@ -222,6 +233,8 @@ fn token(args: &Args) -> Result<String, String> {
         return std::fs::read_to_string(path).map_err(|error| format!("{}: {error}", path.display()));
     }
     match std::env::var(TOKEN_ENV) {
+        // That may be the real job's, and the program may run commands such as `instep stop`.
+        Ok(_) if !args.program.is_empty() && args.spread.start_at.is_none() => random_name(),
         Ok(token) => Ok(token),
         Err(_) if args.spread.start_at.is_some() => {
             Err(format!("many machines need the same token\nhint: set {TOKEN_ENV}, or give --token-file"))

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use instep_protocol::status::{NetworkCounts, Status};
+use instep_protocol::status::{NetworkCounts, Status, StorageCounts};
 use instep_protocol::{Epoch, Step};
 use instep_workload::events::{self, EpochChange, NetworkUse, Removal, StepTimes};
 
@@ -16,9 +16,9 @@ pub struct StatusSamples {
     step: Option<Step>,
     epoch: Epoch,
     leader: Option<String>,
-    leader_messages: u64,
+    leader_counts: NetworkCounts,
     /// By the host's id, which is new whenever its counts start again.
-    hosts: HashMap<String, NetworkCounts>,
+    hosts: HashMap<String, (NetworkCounts, StorageCounts)>,
 }
 
 impl StatusSamples {
@@ -65,18 +65,21 @@ impl StatusSamples {
         let mut used = NetworkUse::default();
         for host in &status.hosts {
             // A leader shows zeros for a host until it has had a heartbeat.
-            let known = self.hosts.entry(host.id.clone()).or_default();
+            let (known, stored) = self.hosts.entry(host.id.clone()).or_default();
             if host.network.messages > known.messages {
                 used.host_messages += host.network.messages - known.messages;
                 used.handshakes += host.network.handshakes.saturating_sub(known.handshakes);
-                *known = host.network;
+                used.bytes_sent += host.network.sent_bytes.saturating_sub(known.sent_bytes);
+                used.bytes_stored += host.storage.store_written_bytes.saturating_sub(stored.store_written_bytes);
+                (*known, *stored) = (host.network, host.storage);
             }
         }
         if self.leader == status.leader {
-            used.leader_messages = status.network.messages.saturating_sub(self.leader_messages);
+            used.leader_messages = status.network.messages.saturating_sub(self.leader_counts.messages);
+            used.bytes_sent += status.network.sent_bytes.saturating_sub(self.leader_counts.sent_bytes);
         }
         self.leader.clone_from(&status.leader);
-        self.leader_messages = status.network.messages;
+        self.leader_counts = status.network;
         used.steps = status.agreed.0.saturating_sub(self.step?.0);
         Some(used)
     }
@@ -92,7 +95,8 @@ mod tests {
     fn a_host_that_connects_again_is_not_counted_again() {
         let mut samples = StatusSamples::default();
         let counted = [100, 130, 0, 150].map(|messages| {
-            let host = HostStatus { network: NetworkCounts { messages, handshakes: 0 }, ..HostStatus::default() };
+            let host =
+                HostStatus { network: NetworkCounts { messages, ..NetworkCounts::default() }, ..HostStatus::default() };
             let status = Status { hosts: vec![host], ..Status::default() };
             samples.take(&status, 0).network.map(|used| used.host_messages)
         });

@@ -122,7 +122,7 @@ impl Reader {
             header.verify(head, &payload)?;
         }
         if self.peer.is_some() {
-            counters::add_messages(1);
+            counters::add_received(HEADER_BYTES + head.len() + payload.len());
         }
         Ok((instep_protocol::decode(head)?, payload.into()))
     }

@@ -68,7 +68,7 @@ impl Writer {
     async fn write(&mut self, frames: &[Frame]) -> Result<(), Error> {
         frames.iter().try_for_each(|frame| frame.header.check_lengths())?;
         if self.is_on_tcp {
-            counters::add_messages(frames.len());
+            counters::add_sent(frames);
         }
         let mut verdict: &[u8] = &[];
         for run in frames.split_inclusive(|frame| frame.is_intact.is_some()) {

@@ -109,6 +109,17 @@ pub struct NetworkCounts {
     pub messages: u64,
     /// Those that it has begun by dialling.
     pub handshakes: u64,
+    /// Of whole frames, without what TLS and TCP add.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+/// The bytes of the log and of snapshots that a host has moved since it started. Repeated requests count again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageCounts {
+    pub store_written_bytes: u64,
+    pub store_read_bytes: u64,
+    pub disk_written_bytes: u64,
 }
 
 /// A mismatch, with the fields of the workers' error.
@@ -155,6 +166,7 @@ pub struct HostStatus {
     pub workers: Vec<(String, WorkerState)>,
     pub catching_up: Option<CatchingUp>,
     pub network: NetworkCounts,
+    pub storage: StorageCounts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -92,6 +92,14 @@ pub struct Account {
     pub machines_missing: usize,
     /// What went wrong with the drill itself.
     pub errors: Vec<String>,
+    /// The user's program, if the workers are not stand-ins.
+    pub command: Option<Vec<String>>,
+    /// The faults that it could not suffer as the workload has them.
+    pub changed_faults: Vec<String>,
+    /// The labels of its workers that have exited with 0 by themselves.
+    pub finished: BTreeSet<String>,
+    /// The first of its workers that has ended by itself before the schedule's end.
+    pub cut_short_by: Option<String>,
     histories_lost: bool,
     capped: bool,
 }
@@ -111,6 +119,15 @@ impl Account {
                         account.rebooted(*machine, *t_us);
                     }
                     account.machines_missing = (*machines as usize).saturating_sub(launched.len());
+                }
+                Event::Program { command, changes } => {
+                    (account.command, account.changed_faults) = (Some(command.clone()), changes.clone());
+                }
+                Event::ProgramEnded { label, how, is_success, output } => {
+                    let is_resumed = account.resume.as_ref().is_some_and(|(resumed, _)| resumed == label);
+                    if is_resumed || !is_stopping && account.destroyed_us.is_none() {
+                        account.add_end_of_program(label, how, *is_success, output);
+                    }
                 }
                 Event::Due { label, machine, host } => account.add_worker(label, *t_us, Some((*machine, host))),
                 Event::Start => account.started_us = account.started_us.or(Some(*t_us)),
@@ -145,6 +162,42 @@ impl Account {
         account.cast_spells();
         histories.iter().for_each(|history| account.leave_out_import(history));
         account
+    }
+
+    fn add_end_of_program(&mut self, label: &str, how: &str, is_success: bool, output: &str) {
+        if is_success {
+            self.finished.insert(label.to_owned());
+        }
+        // The drill stops at the first, and the other workers tend to end in the same way.
+        if self.cut_short_by.is_some() || is_success && self.ended_us.is_some() {
+            return;
+        }
+        if self.ended_us.is_none() {
+            self.cut_short_by = Some(label.to_owned());
+        }
+        let when = match (self.started_us, self.ended_us) {
+            (None, _) => "before the schedule began",
+            (Some(_), None) => "before the schedule's end",
+            (Some(_), Some(_)) => "after the schedule's end",
+        };
+        self.errors.push(if is_success {
+            format!(
+                "the program of {label} finished {when}\n\
+                 hint: it must join the job, and train until the drill stops it. Give it more steps, or shorten --duration"
+            )
+        } else {
+            let quoted: String = output.lines().map(|line| format!("\n    {line}")).collect();
+            format!("the program of {label} failed {when} ({how}). Its output is in logs/{label}.log{quoted}")
+        });
+    }
+
+    /// Whether the drill has waited in vain for the job to go on after the end.
+    pub fn has_stood_still(&self) -> bool {
+        self.watched_us.is_some()
+    }
+
+    pub fn is_healthy(&self, label: &str, time: &Range<u64>) -> bool {
+        self.workers.get(label).is_some_and(|worker| worker.healthy(time))
     }
 
     fn leave_out_import(&mut self, history: &History) {

@@ -17,6 +17,8 @@ pub struct StoreUse {
     pub requests_per_s: f64,
     pub bytes_put: u64,
     pub bytes_got: u64,
+    /// The most that it held at any sample.
+    pub bytes_held: u64,
 }
 
 impl StoreUse {
@@ -32,6 +34,7 @@ impl StoreUse {
             requests_per_s: per_s(total(|traffic| traffic.requests)),
             bytes_put: total(|traffic| traffic.bytes_put),
             bytes_got: total(|traffic| traffic.bytes_got),
+            bytes_held: samples.iter().map(|traffic| traffic.bytes_held).max().unwrap_or(0),
         })
     }
 }

@@ -5,15 +5,17 @@ use std::path::{Path, PathBuf};
 
 use instep_check::history::{self, History};
 use instep_workload::Workload;
-use instep_workload::events::{self, EVENTS_FILE, HISTORIES, Record, WORKLOAD_FILE};
+use instep_workload::events::{self, EVENTS_FILE, HISTORIES, PROGRAM_RECORD, Record, WORKLOAD_FILE};
 
-use crate::Error;
+use crate::{Error, program};
 
 /// Deep enough for a directory of machines, each with its run somewhere inside.
 const DEPTH: u32 = 5;
 
 pub struct Inputs {
     pub histories: Vec<History>,
+    /// Those of a user's program.
+    pub records: Vec<program::Record>,
     /// Of all machines and from outside, by time.
     pub events: Vec<Record>,
     pub workload: Option<Workload>,
@@ -39,9 +41,17 @@ impl Inputs {
         let load =
             |path: &PathBuf| Workload::load(path).map_err(|source| Error::Workload { path: path.clone(), source });
         let workload = files.iter().find(|file| file.ends_with(WORKLOAD_FILE)).map(load).transpose()?;
+        let records = files.iter().filter(|file| file.extension().is_some_and(|extension| extension == PROGRAM_RECORD));
+        let records =
+            records.map(|file| program::Record::read(file).map_err(Error::at(file))).collect::<Result<_, _>>()?;
         let is_history = |file: &PathBuf| file.extension().is_some_and(|extension| extension == history::EXTENSION);
         let histories = History::read_all(&files.into_iter().filter(is_history).collect::<Vec<_>>());
-        Ok(Self { histories: histories.map_err(|(path, source)| Error::File { path, source })?, events, workload })
+        Ok(Self {
+            histories: histories.map_err(|(path, source)| Error::File { path, source })?,
+            records,
+            events,
+            workload,
+        })
     }
 }
 

@@ -9,6 +9,7 @@ mod figures;
 mod inputs;
 mod network;
 mod page;
+pub mod program;
 mod removals;
 mod score;
 mod stalls;
@@ -75,12 +76,18 @@ pub fn write(dirs: &[PathBuf], out: &Path) -> Result<Summary, Error> {
 }
 
 fn judge(dirs: &[PathBuf], outside_faults: &[PathBuf], out: Option<&Path>) -> Result<Summary, Error> {
-    let Inputs { histories, events, workload } = Inputs::read(dirs, outside_faults)?;
+    let Inputs { histories, records, events, workload } = Inputs::read(dirs, outside_faults)?;
     let account = Account::of(&events, &histories);
-    let verdict = instep_check::check(&histories, &account.circumstances(workload.as_ref()));
+    let (verdict, program) = match &account.command {
+        Some(command) => {
+            let (verdict, program) = program::judge(command, &records, &account);
+            (verdict, Some(program))
+        }
+        None => (instep_check::check(&histories, &account.circumstances(workload.as_ref())), None),
+    };
     let scored = workload.as_ref().filter(|_| account.launched_us.is_some());
     let scores = scored.map(|workload| Scores::of(workload, &account, &events, &verdict.timeline));
-    let mut summary = Summary::new(&account, verdict, scores, workload);
+    let mut summary = Summary::new(&account, verdict, scores, workload, program);
     if let Some(out) = out {
         std::fs::create_dir_all(out).map_err(Error::at(out))?;
         let (json, html) = (out.join("report.json"), out.join("report.html"));

@@ -11,8 +11,9 @@ use serde::Serialize;
 use crate::account::Account;
 use crate::environment::{CpuSteal, SlowestHost, StoreUse};
 use crate::figures::{Spread, millis, rounded};
-use crate::network::PerStep;
+use crate::network::{NetworkBytes, PerStep};
 use crate::page::Series;
+use crate::program::CalmPace;
 use crate::removals;
 use crate::stalls::{self, Stall};
 use crate::usage::Usage;
@@ -21,6 +22,8 @@ use crate::usage::Usage;
 pub struct Scores {
     /// `None` when there is no compute, and so no limit to what a fleet could do.
     pub goodput: Option<f64>,
+    /// What a user's program is measured against.
+    pub calm_pace: Option<CalmPace>,
     pub duration_s: f64,
     pub steps: usize,
     pub samples: u64,
@@ -39,6 +42,7 @@ pub struct Scores {
     /// The terms that began after the first sample of the leader's status.
     pub leader_changes: u64,
     pub per_step: Option<PerStep>,
+    pub bytes: Option<NetworkBytes>,
     /// Times that a worker under no fault had an applied step taken out of its state.
     pub reloads: usize,
     /// Times that a sole survivor replayed a step whose result nobody else could confirm. They are not among `reloads`.
@@ -76,6 +80,8 @@ pub struct Yield<'a> {
     pub workload: &'a Workload,
     pub account: &'a Account,
     pub timeline: &'a Timeline,
+    /// Of a user's program.
+    pub calm_pace: Option<CalmPace>,
 }
 
 impl Yield<'_> {
@@ -101,7 +107,10 @@ impl Yield<'_> {
     }
 
     pub fn goodput(&self, time: &Range<u64>) -> Option<f64> {
-        let ideal = self.able_s(time) * 1e3 / self.workload.step.compute_ms * self.workload.starting_share();
+        let ideal = match self.calm_pace {
+            Some(calm) => self.able_s(time) * calm.samples_per_s / calm.workers as f64,
+            None => self.able_s(time) * 1e3 / self.workload.step.compute_ms * self.workload.starting_share(),
+        };
         let samples: u64 = self.commits(time).iter().map(|commit| commit.samples).sum();
         ideal.is_normal().then(|| rounded(samples as f64 / ideal))
     }
@@ -115,8 +124,12 @@ impl Scores {
     pub fn of(workload: &Workload, account: &Account, events: &[Record], timeline: &Timeline) -> Self {
         let (first, last) = (timeline.commits.first(), timeline.commits.last());
         let start_us = account.started_us.max(first.map(|commit| commit.at_us)).or(account.launched_us).unwrap_or(0);
-        let window = start_us..account.ended_us.or(last.map(|commit| commit.at_us)).unwrap_or(0).max(start_us);
-        let run = Yield { workload, account, timeline };
+        // A program that has ended is noticed a moment later, and that time is no stall.
+        let ended_us = account.ended_us.filter(|_| account.cut_short_by.is_none());
+        let window = start_us..ended_us.or(last.map(|commit| commit.at_us)).unwrap_or(0).max(start_us);
+        let calm = &timeline.commits[..timeline.commits.partition_point(|commit| commit.at_us <= start_us)];
+        let calm_pace = account.command.as_ref().and_then(|_| CalmPace::of(calm));
+        let run = Yield { workload, account, timeline, calm_pace };
         let commits = run.commits(&window);
         let per_s = |count: usize| rounded(count as f64 * 1e3 / millis(&window).max(1.0));
 
@@ -142,6 +155,7 @@ impl Scores {
         let resume = account.resume.as_ref().and_then(|(label, at_us)| Some(*at_us..*timeline.admitted_us.get(label)?));
         Self {
             goodput: run.goodput(&window).or((workload.step.compute_ms > 0.0).then_some(0.0)),
+            calm_pace,
             duration_s: rounded(millis(&window) / 1e3),
             steps: commits.len(),
             samples: commits.iter().map(|commit| commit.samples).sum(),
@@ -155,6 +169,7 @@ impl Scores {
             healthy_removed: healthy_removed_labels.len(),
             leader_changes: terms().max().zip(terms().min()).map_or(0, |(last, first)| last - first),
             per_step: PerStep::of(events.iter().filter(|it| window.contains(&it.t_us)).filter_map(status_of)),
+            bytes: NetworkBytes::of(events.iter().filter(|it| window.contains(&it.t_us)).filter_map(status_of)),
             reloads: timeline.reloads.len(),
             replays: timeline.replays.len(),
             refusals: timeline.refusals,

@@ -11,7 +11,8 @@ use crate::Scores;
 use crate::account::Account;
 use crate::environment::{CpuSteal, SlowestHost, StoreUse};
 use crate::figures::Spread;
-use crate::network::PerStep;
+use crate::network::{NetworkBytes, PerStep};
+use crate::program::{CalmPace, Program};
 
 /// How many of a list are printed, and how many are kept in the report.
 const SHOWN: usize = 8;
@@ -27,6 +28,8 @@ pub struct Summary {
     /// `None` for histories that come with no drill's events.
     #[serde(flatten)]
     pub scores: Option<Scores>,
+    /// `None` if the workers were stand-ins.
+    pub program: Option<Program>,
     pub checked: Coverage,
     pub unchecked: Vec<String>,
     pub unchecked_count: usize,
@@ -42,7 +45,9 @@ impl Summary {
         mut verdict: Verdict,
         scores: Option<Scores>,
         workload: Option<Workload>,
+        program: Option<Program>,
     ) -> Self {
+        verdict.unchecked.extend(account.changed_faults.iter().cloned());
         let errors: Vec<_> =
             account.errors.iter().cloned().chain(mismatches_not_made(account, &verdict.timeline)).collect();
         if workload.as_ref().is_some_and(|workload| workload.fleet.store) && account.resume.is_none() {
@@ -56,6 +61,7 @@ impl Summary {
             violations_left_out: verdict.violations_left_out,
             errors,
             scores,
+            program,
             checked: verdict.coverage,
             unchecked_count: verdict.unchecked.len(),
             unchecked: verdict.unchecked.into_iter().take(KEPT).collect(),
@@ -88,25 +94,53 @@ fn mismatches_not_made<'a>(account: &'a Account, timeline: &'a Timeline) -> impl
 
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Some(scores) = &self.scores {
+        // The figures of a program that never got to its schedule would all be zero.
+        if let Some(scores) = self.scores.as_ref().filter(|it| self.program.is_none() || it.calm_pace.is_some()) {
             write!(f, "{scores}")?;
         }
         let Coverage { histories, steps, results, admissions, mismatches, .. } = self.checked;
-        writeln!(
-            f,
-            "checked   {histories} histories: {results} of {steps} results to the bit, {admissions} admissions, \
+        match &self.program {
+            Some(_) if steps == 0 => {}
+            Some(program) => write!(f, "{program}")?,
+            None => writeln!(
+                f,
+                "checked   {histories} histories: {results} of {steps} results to the bit, {admissions} admissions, \
              {mismatches} mismatch errors"
-        )?;
+            )?,
+        }
         list(f, "unchecked", &self.unchecked, self.unchecked_count)?;
         list(f, "error", &self.errors, self.errors.len())?;
         let violations = self.violations.len() + self.violations_left_out;
         list(f, "violation", &self.violations, violations)?;
         match (violations, self.errors.len()) {
+            (0, 0) if self.program.is_some() => writeln!(f, "PASSED    no check failed, and the job never hung")?,
             (0, 0) => writeln!(f, "PASSED    no promise was broken, and the job never hung")?,
             (violations, errors) => writeln!(f, "FAILED    violations: {violations}, errors: {errors}")?,
         }
         self.page.iter().try_for_each(|page| writeln!(f, "report    {}", page.display()))
     }
+}
+
+impl fmt::Display for Program {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { start_s, catch_up_s, promises, .. } = self;
+        write!(f, "joining   {:.2} s until the program calls join (worst {:.2} s)", start_s.p50, start_s.max)?;
+        if catch_up_s.count > 0 {
+            write!(f, ", then {:.2} s to catch up (worst {:.2} s)", catch_up_s.p50, catch_up_s.max)?;
+        }
+        writeln!(f)?;
+        for it in promises {
+            it.checked.iter().try_for_each(|what| writeln!(f, "checked   {}: {what}", it.promise))?;
+        }
+        for it in promises {
+            it.unchecked.iter().try_for_each(|why| writeln!(f, "unchecked {}: {why}", it.promise))?;
+        }
+        Ok(())
+    }
+}
+
+fn mib(bytes: u64) -> f64 {
+    bytes as f64 / f64::from(1 << 20)
 }
 
 fn list(f: &mut fmt::Formatter<'_>, heading: &str, items: &[impl fmt::Display], count: usize) -> fmt::Result {
@@ -119,7 +153,15 @@ impl fmt::Display for Scores {
         let Self { steps, duration_s, steps_per_s, reports_per_s, step_ms, epochs, healthy_removed, admit_s, .. } =
             self;
         if let Some(goodput) = self.goodput {
-            writeln!(f, "goodput   {goodput:.3}")?;
+            write!(f, "goodput   {goodput:.3}")?;
+            if let Some(CalmPace { steps, workers, step_ms, samples_per_s }) = self.calm_pace {
+                write!(
+                    f,
+                    " of the calm pace: {samples_per_s:.1} samples a second from {workers} workers, by the median of \
+                     {steps} steps before the schedule ({step_ms:.1} ms)"
+                )?;
+            }
+            writeln!(f)?;
         }
         writeln!(
             f,
@@ -182,9 +224,17 @@ impl fmt::Display for Scores {
 
 impl Scores {
     fn fmt_environment(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if let Some(StoreUse { puts_per_s, bytes_put, bytes_got, .. }) = self.store {
-            let [put, got] = [bytes_put, bytes_got].map(|bytes| bytes as f64 / f64::from(1 << 20));
-            writeln!(f, "store     {puts_per_s:.1} puts a second, {put:.1} MiB put, {got:.1} MiB got")?;
+        if let Some(NetworkBytes { sent, sent_per_step, .. }) = self.bytes {
+            writeln!(f, "network   {:.1} MiB sent, {:.2} MiB a step", mib(sent), mib(sent_per_step))?;
+        }
+        if let Some(StoreUse { puts_per_s, bytes_put, bytes_got, bytes_held, .. }) = self.store {
+            let [put, got, held] = [bytes_put, bytes_got, bytes_held].map(mib);
+            writeln!(
+                f,
+                "store     {puts_per_s:.1} puts a second, {put:.1} MiB put, {got:.1} MiB got, {held:.1} MiB held at most"
+            )?;
+        } else if let Some(NetworkBytes { stored: stored @ 1.., stored_per_step, .. }) = self.bytes {
+            writeln!(f, "store     {:.1} MiB put by the hosts, {:.2} MiB a step", mib(stored), mib(stored_per_step))?;
         }
         if let Some(resume_s) = self.resume_s {
             writeln!(f, "resume    from the store alone, in {resume_s:.2} s")?;

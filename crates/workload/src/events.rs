@@ -21,6 +21,8 @@ use crate::{Do, How, Target};
 pub const EVENTS_FILE: &str = "events.jsonl";
 pub const WORKLOAD_FILE: &str = "workload.toml";
 pub const HISTORIES: &str = "histories";
+/// Of the files in [`HISTORIES`] that a user's program leaves.
+pub const PROGRAM_RECORD: &str = "record";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
@@ -41,6 +43,20 @@ pub enum Event {
         /// The job was given `--max-workers`, so healthy workers may be kept as spares.
         #[serde(default)]
         capped: bool,
+    },
+    /// The workers are a user's program, and not stand-ins.
+    Program {
+        command: Vec<String>,
+        /// The workload's faults that only a stand-in can suffer, and what was done instead.
+        changes: Vec<String>,
+    },
+    /// A process of that program has ended by itself, or has failed after a notice.
+    ProgramEnded {
+        label: String,
+        how: String,
+        is_success: bool,
+        /// The last lines that the worker has printed.
+        output: String,
     },
     /// A worker is able to work from now on.
     Due {
@@ -109,6 +125,9 @@ pub struct StoreTraffic {
     pub puts: u64,
     pub bytes_put: u64,
     pub bytes_got: u64,
+    /// The size of all its objects at this moment.
+    #[serde(default)]
+    pub bytes_held: u64,
 }
 
 /// A fault as it was really applied.
@@ -207,6 +226,12 @@ pub struct NetworkUse {
     /// Of all hosts together.
     pub host_messages: u64,
     pub handshakes: u64,
+    /// By the hosts and the leader.
+    #[serde(default)]
+    pub bytes_sent: u64,
+    /// By the hosts.
+    #[serde(default)]
+    pub bytes_stored: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -175,7 +175,10 @@ impl Request<'_> {
             Source::Host(host) | Source::Relay(host) => self.ask(&host.address).await,
             Source::Store(store) => {
                 let (traffic, is_counted) = (self.fetcher.traffic.clone(), self.is_counted());
-                let store = store.metered(move |bytes| traffic.add(Flow::Fetch, if is_counted { bytes } else { 0 }));
+                let store = store.metered(move |bytes| {
+                    traffic.add(Flow::StoreRead, bytes);
+                    traffic.add(Flow::Fetch, if is_counted { bytes } else { 0 });
+                });
                 match self.fetcher.traffic.with_retries(|| store.get(self.location)).await {
                     Ok(bytes) => bytes.map_or(Reply::Absent, Reply::Found),
                     Err(Error::Corrupt { .. }) => Reply::Damaged,

@@ -90,7 +90,9 @@ impl World {
             action.orders.push((seat.node, Order::Boot { workers: self.labels(host).len() }));
             for (slot, place) in seat.slots.iter().enumerate() {
                 let Some(label) = place.label.clone() else { continue };
-                action.orders.push((seat.node, Order::Launch { label, factor: self.factor(index, slot) }));
+                action
+                    .orders
+                    .push((seat.node, Order::Launch { label, slot: slot as u32, factor: self.factor(index, slot) }));
                 place
                     .fault
                     .iter()

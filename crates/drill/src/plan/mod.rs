@@ -34,6 +34,15 @@ pub enum Node {
     },
 }
 
+impl Node {
+    /// Its place among the hosts, or among the control machines.
+    pub fn seat(self) -> u32 {
+        match self {
+            Self::Control(seat) | Self::Host { seat, .. } => seat,
+        }
+    }
+}
+
 impl fmt::Display for Node {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -82,6 +91,8 @@ pub enum Order {
     },
     Launch {
         label: String,
+        /// Its place among its host's workers.
+        slot: u32,
         factor: f64,
     },
     Kill(Whom),

@@ -169,7 +169,7 @@ impl World {
             let life = if place.lives == 0 { String::new() } else { format!(".{}", place.lives) };
             let label = format!("{node}w{slot}{life}{}", self.label_suffix);
             (place.label, place.lives) = (Some(label.clone()), place.lives + 1);
-            action.orders.push((node, Order::Launch { label: label.clone(), factor }));
+            action.orders.push((node, Order::Launch { label: label.clone(), slot: slot as u32, factor }));
             label
         };
         vacant.into_iter().map(launch).collect()

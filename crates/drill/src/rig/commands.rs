@@ -1,11 +1,16 @@
 //! The command lines of a drill's processes. They are what a user would type.
 
+use std::ffi::OsString;
 use std::hash::{BuildHasher, RandomState};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use instep_agent::environment::{self, Rendezvous};
 use instep_storage::etcd_member::{Cluster, Member};
+use instep_worker::drill_record::DRILL_VARIABLE;
 use instep_worker::group::{GROUP_VARIABLE, Place};
+use instep_worker::{AGENT_VARIABLE, LAUNCH_VARIABLE};
 use instep_workload::events::WORKLOAD_FILE;
 use instep_workload::{Fleet, clock};
 
@@ -14,11 +19,14 @@ use crate::plan::Node;
 
 /// The ledger is new, so the store is taken over only once it has stood still. Its last writer is known to be dead.
 const RESUME_FLAGS: [&str; 2] = ["--takeover-wait", "0.2"];
+const THREADS: &str = "OMP_NUM_THREADS";
 
 #[derive(Clone)]
 pub struct Commands {
     /// The `instep` binary.
     pub program: PathBuf,
+    /// The user's program. It is empty if the workers are stand-ins.
+    pub user_program: Vec<OsString>,
     /// The interpreter, for stand-ins in Python.
     pub python: Option<PathBuf>,
     /// Those stand-ins are PyTorch programs.
@@ -98,9 +106,46 @@ impl Commands {
         command
     }
 
+    pub fn has_program(&self) -> bool {
+        !self.user_program.is_empty()
+    }
+
+    /// One for each process of a worker of the user's program, with the environment that `instep run` would give it.
+    /// A group's rendezvous must be kept for as long as it runs.
+    pub fn programs(
+        &self,
+        layout: &Layout,
+        node: Node,
+        label: &str,
+        slot: u32,
+        launch: usize,
+    ) -> io::Result<(Vec<Command>, Option<Rendezvous>)> {
+        let (processes, workers) =
+            (self.fleet.processes_on(node.seat()), self.fleet.workers_on(node.seat()).max(slot + 1));
+        let rendezvous = (processes > 1).then(Rendezvous::new).transpose()?;
+        let mut record = OsString::from(format!("{}:", clock::offset_us()));
+        record.push(layout.program_record(label));
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let hosts_here = self.fleet.hosts.div_ceil(layout.place().1);
+        let threads = (cores / (hosts_here * workers * processes) as usize).max(1);
+        let command = |process| {
+            let mut command = Command::new(&self.user_program[0]);
+            command.args(&self.user_program[1..]).env(instep_net::TOKEN_ENV, &self.token).env(DRILL_VARIABLE, &record);
+            command.env(AGENT_VARIABLE, layout.socket(node)).env(LAUNCH_VARIABLE, launch.to_string());
+            command
+                .env_remove(GROUP_VARIABLE)
+                .envs(environment::of_worker(slot * processes + process, workers * processes));
+            command.envs(rendezvous.iter().flat_map(|rendezvous| rendezvous.variables(process, processes)));
+            // The hosts share this machine's cores, and each library would start a thread for every one.
+            command.envs(std::env::var_os(THREADS).is_none().then(|| (THREADS, threads.to_string())));
+            command
+        };
+        Ok(((0..processes).map(command).collect(), rendezvous))
+    }
+
     /// One for each process of the worker. The drill is their launcher.
     pub fn stand_ins(&self, layout: &Layout, node: Node, label: &str) -> Vec<Command> {
-        let processes = if let Node::Host { seat, .. } = node { self.fleet.processes_on(seat) as usize } else { 1 };
+        let processes = self.fleet.processes_on(node.seat()) as usize;
         let socket = format!("@instep-group-{:016x}", RandomState::new().hash_one(label));
         let stand_in = |process| {
             let mut command = self.stand_in(layout, node, label);
@@ -113,13 +158,13 @@ impl Commands {
 
     fn stand_in(&self, layout: &Layout, node: Node, label: &str) -> Command {
         let mut command = self.instep("stand-in");
-        command.env("INSTEP_AGENT", layout.socket(node)).args(["--label", label]);
+        command.env(AGENT_VARIABLE, layout.socket(node)).args(["--label", label]);
         command.arg("--workload").arg(layout.out.join(WORKLOAD_FILE)).arg("--control").arg(layout.control_file(label));
         command.arg("--history").arg(layout.history(label));
         command.args(["--clock-offset", &clock::offset_us().to_string()]);
         if let Some(python) = &self.python {
             // Hundreds of workers share the cores, so none should start a pool of threads.
-            command.arg("--python").arg(python).env("OMP_NUM_THREADS", "1").env("OPENBLAS_NUM_THREADS", "1");
+            command.arg("--python").arg(python).env(THREADS, "1").env("OPENBLAS_NUM_THREADS", "1");
             command.args(self.torch.then_some("--torch"));
         }
         command

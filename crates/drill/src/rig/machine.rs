@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::io;
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender};
 use std::time::{Duration, Instant};
 
+use instep_agent::environment::Rendezvous;
 use instep_standin::Control;
 use instep_workload::events::Event;
 use rustix::process::Signal;
@@ -66,6 +67,8 @@ pub struct Machine {
     throttle: Option<Throttle>,
     fate: Fate,
     ticks: u64,
+    /// One for each worker of a user's program that was started here.
+    launches: Vec<Option<Rendezvous>>,
 }
 
 impl Machine {
@@ -85,6 +88,7 @@ impl Machine {
             throttle: None,
             fate: Fate::Staying,
             ticks: 0,
+            launches: Vec::new(),
         }
     }
 
@@ -129,7 +133,14 @@ impl Machine {
     fn obey(&mut self, order: &Order) -> io::Result<()> {
         match order {
             Order::Boot { workers } => self.boot(*workers)?,
-            Order::Launch { label, factor } => {
+            Order::Launch { label, slot, .. } if self.shared.commands.has_program() => {
+                let Shared { commands, layout, .. } = &*self.shared;
+                let (commands, rendezvous) =
+                    commands.programs(layout, self.node, label, *slot, self.launches.len() + 1)?;
+                self.launches.push(rendezvous);
+                commands.into_iter().try_for_each(|command| self.spawn(Part::Worker, Some(label), command))?;
+            }
+            Order::Launch { label, factor, .. } => {
                 self.control(label)?.slow(*factor)?;
                 for command in self.shared.commands.stand_ins(&self.shared.layout, self.node, label) {
                     self.spawn(Part::Worker, Some(label), command)?;
@@ -205,11 +216,13 @@ impl Machine {
 
     fn spawn(&mut self, part: Part, label: Option<&String>, command: Command) -> io::Result<()> {
         let name = label.cloned().unwrap_or_else(|| self.node.to_string());
-        let log =
-            File::options().create(true).append(true).open(self.shared.layout.log(self.node, part == Part::Etcd))?;
+        let (layout, is_program) = (&self.shared.layout, part == Part::Worker && self.shared.commands.has_program());
+        let log = if is_program { layout.program_log(&name) } else { layout.log(self.node, part == Part::Etcd) };
+        let log = File::options().create(true).append(true).open(log)?;
         // Workers never touch the network, and joining a cgroup is slow.
         let cgroup = self.cgroup.as_ref().filter(|_| part != Part::Worker);
         let process = self.group.spawn(part, name, command, log, cgroup)?;
+        process.is_program = is_program;
         if self.paused {
             process.signal(Signal::STOP);
         }
@@ -233,7 +246,10 @@ impl Machine {
             return Err(io::Error::other("the worker had already ended"));
         }
         // The rest of a group must notice by themselves.
-        processes.iter_mut().for_each(|process| process.leaving |= !matches!(order, Order::Pause(_)));
+        for process in &mut processes {
+            process.leaving |= !matches!(order, Order::Pause(_));
+            process.has_notice = matches!(order, Order::Notice(_));
+        }
         let turn = self.shared.hits_on_workers.fetch_add(1, Ordering::Relaxed);
         let victim = processes.swap_remove((turn + 1) % processes.len());
         victim.vanished |= matches!(order, Order::Vanish(_));
@@ -294,7 +310,9 @@ impl Machine {
     }
 
     fn dismiss(&mut self) {
-        self.group.members.iter_mut().for_each(|process| process.leaving = true);
+        for process in &mut self.group.members {
+            process.has_notice |= !std::mem::replace(&mut process.leaving, true);
+        }
         self.group.signal(Signal::TERM);
     }
 
@@ -351,8 +369,11 @@ impl Machine {
 
     fn tick(&mut self) -> io::Result<()> {
         self.ticks += 1;
-        for (process, how) in self.group.reap().into_iter().filter(|(process, _)| !process.leaving) {
+        for (process, exit) in self.group.reap() {
+            let how = exit.as_ref().map_or_else(ToString::to_string, ToString::to_string);
             match process.part {
+                _ if process.is_program => self.report_end_of_program(process, exit.ok(), how),
+                _ if process.leaving => {}
                 // A member that rejoins while it can't reach the others gives up. A service manager would try again.
                 Part::Etcd if self.rejoiner.has_begun() => {
                     self.is_disk_sound = false;
@@ -388,6 +409,19 @@ impl Machine {
             _ => {}
         }
         Ok(())
+    }
+
+    fn report_end_of_program(&self, process: Process, exit: Option<ExitStatus>, how: String) {
+        // A notice ends a program that has not joined yet, and a shell, which may pass that on as its exit code.
+        let of_notice = 128 + Signal::TERM.as_raw();
+        let has_failed = exit.and_then(|exit| exit.code()).is_some_and(|code| code != 0 && code != of_notice);
+        if process.leaving && !(process.has_notice && has_failed) {
+            return;
+        }
+        let how = if process.has_notice { format!("{how}, after a notice") } else { how };
+        let output = crate::program::tail(&self.shared.layout.program_log(&process.name)).unwrap_or_default();
+        let is_success = exit.is_some_and(|exit| exit.success());
+        self.shared.recorder.record(Event::ProgramEnded { label: process.name, how, is_success, output });
     }
 
     fn sample(&self) {

@@ -58,7 +58,7 @@ pub struct Needs {
 }
 
 impl Needs {
-    pub fn of(workload: &Workload) -> Self {
+    pub fn of(workload: &Workload, has_program: bool) -> Self {
         let on_disk = |targets: &[Target]| {
             let mut faults = workload.faults.iter();
             faults.any(|fault| matches!(fault.kind, Do::PowerLoss | Do::DiskFull) && targets.contains(&fault.target))
@@ -68,7 +68,9 @@ impl Needs {
             control_volumes: on_disk(&[Target::Leader, Target::Standby, Target::All]),
             firewall: workload.faults.iter().any(|fault| matches!(fault.kind, Do::Cut | Do::CutLink | Do::CutControl)),
             // Sparse, so only a bound: room for several snapshots and the log between them.
-            volume_bytes: (8 << 30) + 8 * workload.model.state_bytes() + 64 * workload.model.bytes,
+            volume_bytes: (if has_program { 128 << 30 } else { 8 << 30 })
+                + 8 * workload.model.state_bytes()
+                + 64 * workload.model.bytes,
         }
     }
 

@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::OnceLock;
 
 use instep_workload::events::Role;
@@ -41,6 +41,10 @@ pub struct Process {
     pub vanished: bool,
     /// It was told to leave, so its end is no news.
     pub leaving: bool,
+    /// It was told so by a notice, after which a program should not fail.
+    pub has_notice: bool,
+    /// It is a user's command, which may be a script that has started the real worker.
+    pub is_program: bool,
     child: Child,
 }
 
@@ -51,7 +55,11 @@ impl Process {
 
     /// The id can't have been reused, since a process is dropped when it is reaped.
     pub fn signal(&self, signal: Signal) {
-        os::kill_process(self.pid(), signal).ok();
+        let all =
+            if self.is_program { instep_agent::process_tree::with_descendants(self.pid()) } else { vec![self.pid()] };
+        for pid in all {
+            os::kill_process(pid, signal).ok();
+        }
     }
 
     pub fn role(&self, leads: bool) -> Option<Role> {
@@ -92,7 +100,7 @@ impl Group {
         mut command: Command,
         log: File,
         cgroup: Option<&File>,
-    ) -> io::Result<&Process> {
+    ) -> io::Result<&mut Process> {
         let group = self.id.filter(|_| !self.members.is_empty());
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(Pid::as_raw(group));
         let (drill, niceness, cgroup) = (os::getpid(), NICENESS.get().copied(), cgroup.map(File::as_raw_fd));
@@ -115,8 +123,18 @@ impl Group {
             io::Error::new(error.kind(), format!("can't start {}: {error}", command.get_program().display()))
         })?;
         self.id = group.or(Some(Pid::from_child(&child)));
-        self.members.push(Process { part, name, stopped: false, vanished: false, leaving: false, child });
-        Ok(&self.members[self.members.len() - 1])
+        self.members.push(Process {
+            part,
+            name,
+            stopped: false,
+            vanished: false,
+            leaving: false,
+            has_notice: false,
+            is_program: false,
+            child,
+        });
+        let last = self.members.len() - 1;
+        Ok(&mut self.members[last])
     }
 
     pub fn signal(&self, signal: Signal) {
@@ -148,14 +166,18 @@ impl Group {
     }
 
     /// Those that have ended, each with how.
-    pub fn reap(&mut self) -> Vec<(Process, String)> {
+    pub fn reap(&mut self) -> Vec<(Process, io::Result<ExitStatus>)> {
         let mut ended = Vec::new();
         for mut process in std::mem::take(&mut self.members) {
             match process.child.try_wait() {
                 Ok(None) => self.members.push(process),
-                Ok(Some(status)) => ended.push((process, status.to_string())),
-                Err(error) => ended.push((process, error.to_string())),
+                Ok(Some(status)) => ended.push((process, Ok(status))),
+                Err(error) => ended.push((process, Err(error))),
             }
+        }
+        // A program's own children may be left. The group's id is not given out again while they live.
+        if let Some(id) = self.id.filter(|_| self.members.is_empty() && !ended.is_empty()) {
+            os::kill_process_group(id, Signal::KILL).ok();
         }
         ended
     }

@@ -87,6 +87,10 @@ impl Bucket {
         lock(&self.objects).get(key).cloned()
     }
 
+    pub fn bytes(&self) -> u64 {
+        lock(&self.objects).values().map(|object| object.len).sum()
+    }
+
     pub fn delete(&self, key: &str) {
         let deleted = lock(&self.objects).remove(key);
         drop(deleted);

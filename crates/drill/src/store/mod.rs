@@ -86,7 +86,8 @@ impl Store {
 
     /// What it has served since this was last asked.
     pub fn take_traffic(&self) -> StoreTraffic {
-        std::mem::take(&mut *lock(&self.server.traffic))
+        let bytes_held = self.server.bucket.bytes();
+        StoreTraffic { bytes_held, ..std::mem::take(&mut *lock(&self.server.traffic)) }
     }
 }
 

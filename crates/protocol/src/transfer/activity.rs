@@ -26,11 +26,27 @@ pub enum Flow {
     /// Not bytes either: see [`crate::status::NetworkCounts`].
     Messages,
     Handshakes,
+    /// Everything that is sent to other hosts and to the coordinators.
+    Sent,
+    /// Everything that is received from them.
+    Received,
+    /// Everything that is read from the store.
+    StoreRead,
 }
 
 impl Flow {
-    pub const ALL: [Self; 7] =
-        [Self::Store, Self::Disk, Self::Snapshot, Self::Fetch, Self::SlowDowns, Self::Messages, Self::Handshakes];
+    pub const ALL: [Self; 10] = [
+        Self::Store,
+        Self::Disk,
+        Self::Snapshot,
+        Self::Fetch,
+        Self::SlowDowns,
+        Self::Messages,
+        Self::Handshakes,
+        Self::Sent,
+        Self::Received,
+        Self::StoreRead,
+    ];
 
     /// The flow of all writes to this sink.
     pub fn of(sink: Sink) -> Self {

@@ -34,15 +34,17 @@ function table(headings, rows, kind = "") {
 }
 
 function header() {
-  const broken = report.violations.length + report.violations_left_out, { workload } = report;
+  const broken = report.violations.length + report.violations_left_out, { workload, program } = report;
   const verdict = report.passed
-    ? "✓ Passed: no promise was broken, and the job never hung"
+    ? `✓ Passed: ${program ? "no check failed" : "no promise was broken"}, and the job never hung`
     : `✕ Failed: ${counted(broken, "violation")}, ${counted(report.errors.length, "error")}`;
   const facts = workload && [
     `${counted(workload.fleet.hosts, "host")} of ${workload.fleet.workers_per_host.join(", ")}`,
     counted(workload.fleet.coordinators, "coordinator") + (workload.fleet.store ? " and a store" : ""),
-    `${counted(workload.model.tensors, "tensor")}, ${mib(workload.model.bytes / 2 ** 20)}`,
-    `${number(workload.step.compute_ms)} ms of compute`,
+    ...(program ? [program.command.join(" ")] : [
+      `${counted(workload.model.tensors, "tensor")}, ${mib(workload.model.bytes / 2 ** 20)}`,
+      `${number(workload.step.compute_ms)} ms of compute`,
+    ]),
     `seed ${workload.seed}`,
   ];
   return el("header", {}, el("div", { class: report.passed ? "verdict" : "verdict failed" }, verdict),
@@ -52,7 +54,7 @@ function header() {
 function problems() {
   const rows = [
     ...report.violations.map((it) => [PROMISES[it.promise], it.step == null ? "" : `step ${it.step}`, it.message]),
-    ...report.errors.map((message) => ["Drill", "", message]),
+    ...report.errors.map((message) => ["Drill", "", el("span", { style: "white-space:pre-wrap" }, message)]),
   ];
   return !report.passed && el("section", { class: "failed" }, el("h2", {}, "What went wrong"), table(null, rows, "words"));
 }
@@ -62,7 +64,7 @@ function tiles() {
     el("div", { class: "tile" }, el("span", { class: "note" }, name), el("b", {}, value), el("span", { class: "note" }, more));
   const { stall_ms: stall, admit_s: admit, step_ms: step, first_commit_s: first } = report;
   return el("div", { class: "tiles" },
-    tile("Goodput", report.goodput == null ? "–" : number(report.goodput, 3), `${counted(report.steps, "step")} in ${number(report.duration_s)} s`),
+    tile(report.calm_pace ? "Goodput, of the calm pace" : "Goodput", report.goodput == null ? "–" : number(report.goodput, 3), `${counted(report.steps, "step")} in ${number(report.duration_s)} s`),
     tile("Steps a second", number(report.steps_per_s, 2), `${number(report.reports_per_s)} reports/s`),
     tile("Median step", ms(step.p50), `p99 ${ms(step.p99)}`),
     tile("Median stall", stall.count ? ms(stall.p50) : "–", stall.count ? `worst ${ms(stall.max)}` : "no faults"),
@@ -121,13 +123,18 @@ function stepTime() {
 }
 
 function environment() {
-  const { slowest_host: host, cpu_steal: steal, plan_hit_rate: planned, store, resume_s: resume } = report;
+  const { slowest_host: host, cpu_steal: steal, plan_hit_rate: planned, store, resume_s: resume, bytes, calm_pace: calm, program } = report;
   const percent = (share) => `${number(100 * share, 1)}%`;
   const rows = [
+    calm && ["Calm pace", `${number(calm.samples_per_s, 1)} samples a second from ${counted(calm.workers, "worker")}: a median step of ${ms(calm.step_ms)} before the schedule`],
+    program?.start_s.count > 0 && ["Until the program calls join", `${ms(program.start_s.p50 * 1000)}; worst ${ms(program.start_s.max * 1000)}`],
+    program?.catch_up_s.count > 0 && ["From then to its first step", `${ms(program.catch_up_s.p50 * 1000)}; worst ${ms(program.catch_up_s.max * 1000)}`],
+    bytes && ["Network", `${mib(bytes.sent / 2 ** 20)} sent, ${mib(bytes.sent_per_step / 2 ** 20)} a step`],
     host && ["Slowest host", `${host.name}: last to be ready in ${percent(host.last_in)} of steps, by ${ms(host.late_ms)}`],
     steal && ["CPU steal", `${percent(steal.mean)}; at worst ${percent(steal.worst)}, on machine ${steal.worst_machine}`],
     planned != null && ["Last round planned", `in ${percent(planned)} of steps`],
-    store && ["Store", `${number(store.puts_per_s, 1)} puts a second, ${mib(store.bytes_put / 2 ** 20)} put, ${mib(store.bytes_got / 2 ** 20)} got`],
+    store && ["Store", `${number(store.puts_per_s, 1)} puts a second, ${mib(store.bytes_put / 2 ** 20)} put, ${mib(store.bytes_got / 2 ** 20)} got, ${mib(store.bytes_held / 2 ** 20)} held at most`],
+    !store && bytes?.stored > 0 && ["Store", `${mib(bytes.stored / 2 ** 20)} put by the hosts`],
     resume != null && ["Resumed from the store alone", `in ${ms(resume * 1000)}`],
   ];
   return card("Machines and store", table(null, rows.filter(Boolean), "words"));
@@ -154,6 +161,11 @@ function runtime() {
 
 function checked() {
   const it = report.checked;
+  if (report.program) {
+    const parts = ({ checked, unchecked }) => [checked && `Checked: ${checked}.`, unchecked && `Not checked: ${unchecked}.`];
+    const rows = report.program.promises.map((one) => [PROMISES[one.promise], parts(one).filter(Boolean).join(" ")]);
+    return card("What was checked", note(`From the records of ${counted(it.histories, "worker")} alone.`), table(null, rows, "words"));
+  }
   const rows = [
     ["Results worked out to the bit", `${number(it.results)} of ${number(it.steps)}`],
     it.uncommitted_steps > 0 && ["The same, of steps that were not committed", `${number(it.uncommitted_results)} of ${number(it.uncommitted_steps)}`],

@@ -405,6 +405,13 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             network: NetworkCounts {
                 messages: peer.activity.moved()[Flow::Messages],
                 handshakes: peer.activity.moved()[Flow::Handshakes],
+                sent_bytes: peer.activity.moved()[Flow::Sent],
+                received_bytes: peer.activity.moved()[Flow::Received],
+            },
+            storage: crate::status::StorageCounts {
+                store_written_bytes: peer.activity.moved()[Flow::Store],
+                store_read_bytes: peer.activity.moved()[Flow::StoreRead],
+                disk_written_bytes: peer.activity.moved()[Flow::Disk],
             },
             workers: roster
                 .alive
