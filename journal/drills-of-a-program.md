@@ -19,6 +19,8 @@ A stand-in's compute is known. For a program there were three candidates.
 - The time outside instep's calls: a hook that submits during the backward pass, or a `wait`, is inside the program's own calls, so that time can't be told apart.
 - **The same fleet before the first fault.** Chosen. It is the median of at least ten steps, so a compilation doesn't count. It shows what churn costs. What instep costs a calm step is in the line `mean ms`.
 
+The first drill of the transformer example, with 4 hosts on 8 cores of a busy machine, read 0.997 although each of four replacements took 10 s to start: three workers took no longer over a step than four. So the report also gives the share of the able time that was spent in steps, by each epoch's own median, which was 0.823 in that run.
+
 A replacement counts as able from the moment that it is started, so the program's imports are lost goodput, as they are on a real fleet. PyTorch stand-ins leave their import out, since they score the runtime.
 
 ## Who starts the program

@@ -1,6 +1,7 @@
 """`instep drill WORKLOAD -- PROGRAM`: a user's own program under a workload's faults."""
 
 import json
+import re
 import subprocess
 import sys
 
@@ -66,6 +67,7 @@ def test_a_program_in_a_script_suffers_the_faults_and_is_scored_against_its_calm
     assert calm["workers"] == 6 and calm["step_ms"] >= 40
     assert calm["samples_per_s"] == pytest.approx(12e3 / calm["step_ms"], rel=1e-3)
     assert 0 < report["samples"] <= 12 * (report["steps"] + 10) and report["goodput"] > 0
+    assert 0 < report["time_in_steps"] < 1
     assert "of the calm pace" in drill.stdout and "applied as `pause`" in drill.stdout
     assert {stall["do"] for stall in report["stalls"]} == {"kill", "notice", "pause", "vanish"}
     assert report["admit_s"]["count"] == report["program"]["catch_up_s"]["count"] >= 2
@@ -82,7 +84,7 @@ def test_a_program_in_a_script_suffers_the_faults_and_is_scored_against_its_calm
     assert seen["INSTEP_TOKEN"] not in (TOKEN, None), "the user's token would open the real job"
 
     record = drill.out / "histories/resumed.record"
-    record.write_text(record.read_text().replace('"start":', '"start":0,"was":'))
+    record.write_text(re.sub(r'"start":\d+', '"start":0', record.read_text()))
     check = subprocess.run([INSTEP, "check", drill.out], capture_output=True, text=True)
     assert check.returncode == 1 and "trained sample" in check.stdout
 
@@ -93,7 +95,7 @@ def test_the_manuals_sharded_program_is_drilled_in_groups(tmp_path):
     faults = [fault("kill", "worker", 0.5, 0.5)]
     drill = small(tmp_path, 2, faults, hosts=2, workers_per_host=1, processes_per_worker=2, store=True)
     drill.passes("--coordinator-flags", "--patience 30", "--", sys.executable, tmp_path / "train.py")
-    assert drill.report["calm_pace"]["workers"] == 2 and drill.report["epochs"] >= 2
+    assert drill.report["calm_pace"]["workers"] == 2 and drill.report["admit_s"]["count"] == 1
 
 
 def test_the_drill_of_a_program_in_the_manual_passes(cluster):

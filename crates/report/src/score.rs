@@ -24,6 +24,8 @@ pub struct Scores {
     pub goodput: Option<f64>,
     /// What a user's program is measured against.
     pub calm_pace: Option<CalmPace>,
+    /// For such a program, see [`Yield::time_in_steps`].
+    pub time_in_steps: Option<f64>,
     pub duration_s: f64,
     pub steps: usize,
     pub samples: u64,
@@ -106,6 +108,23 @@ impl Yield<'_> {
         known + unknown.sum::<f64>()
     }
 
+    /// The share of the able workers' time that they spent as members in steps, each counted as its epoch's median step.
+    /// Unlike goodput, it doesn't rise when survivors get the cores of lost workers.
+    pub fn time_in_steps(&self, time: &Range<u64>) -> Option<f64> {
+        let commits = self.commits(time);
+        let median_ms = |commits: &[Commit]| {
+            let gaps =
+                Spread::of(commits.array_windows().map(|[one, next]| millis(&(one.at_us..next.at_us))).collect());
+            (gaps.count > 0).then_some(gaps.p50)
+        };
+        let overall_ms = median_ms(commits)?;
+        let epochs = commits.chunk_by(|one, next| one.epoch == next.epoch);
+        let busy_ms =
+            epochs.map(|epoch| median_ms(epoch).unwrap_or(overall_ms) * (epoch.len() * epoch[0].members) as f64);
+        let able_s = self.able_s(time);
+        able_s.is_normal().then(|| rounded((busy_ms.sum::<f64>() / 1e3 / able_s).min(1.0)))
+    }
+
     pub fn goodput(&self, time: &Range<u64>) -> Option<f64> {
         let ideal = match self.calm_pace {
             Some(calm) => self.able_s(time) * calm.samples_per_s / calm.workers as f64,
@@ -156,6 +175,7 @@ impl Scores {
         Self {
             goodput: run.goodput(&window).or((workload.step.compute_ms > 0.0).then_some(0.0)),
             calm_pace,
+            time_in_steps: calm_pace.and_then(|_| run.time_in_steps(&window)),
             duration_s: rounded(millis(&window) / 1e3),
             steps: commits.len(),
             samples: commits.iter().map(|commit| commit.samples).sum(),

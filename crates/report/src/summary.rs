@@ -163,6 +163,12 @@ impl fmt::Display for Scores {
             }
             writeln!(f)?;
         }
+        if let Some(share) = self.time_in_steps {
+            writeln!(
+                f,
+                "in steps  {share:.3} of the able workers' time; the rest went to stalls, starting and catching up"
+            )?;
+        }
         writeln!(
             f,
             "steps     {steps} in {duration_s:.1} s: {steps_per_s:.2} a second, {reports_per_s} reports a second"

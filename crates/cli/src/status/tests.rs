@@ -20,6 +20,7 @@ fn fleet(hosts: usize, each: usize) -> Status {
         cannot_reach: Vec::new(),
         thin_line: None,
         network: Default::default(),
+        storage: Default::default(),
         workers: (1..=each).map(|serial| (format!("{host:016x}.{serial}"), WorkerState::Waiting)).collect(),
     };
     let (hosts, members): (Vec<_>, _) = ((0..hosts).map(host).collect(), (hosts * each) as u32);

@@ -127,6 +127,7 @@ function environment() {
   const percent = (share) => `${number(100 * share, 1)}%`;
   const rows = [
     calm && ["Calm pace", `${number(calm.samples_per_s, 1)} samples a second from ${counted(calm.workers, "worker")}: a median step of ${ms(calm.step_ms)} before the schedule`],
+    report.time_in_steps != null && ["In steps", `${percent(report.time_in_steps)} of the able workers’ time`],
     program?.start_s.count > 0 && ["Until the program calls join", `${ms(program.start_s.p50 * 1000)}; worst ${ms(program.start_s.max * 1000)}`],
     program?.catch_up_s.count > 0 && ["From then to its first step", `${ms(program.catch_up_s.p50 * 1000)}; worst ${ms(program.catch_up_s.max * 1000)}`],
     bytes && ["Network", `${mib(bytes.sent / 2 ** 20)} sent, ${mib(bytes.sent_per_step / 2 ** 20)} a step`],
