@@ -50,6 +50,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Steps of a gigabyte](large-steps.md)
 - [When a host with one of the last copies may exit](last-copies.md)
 - [The ledger: one round trip, and a member that goes silent](ledger.md)
+- [The log of the loss](log-of-the-loss.md)
 - [No commit waits for a listing of the kept steps](long-listings.md)
 - [The manual](manual.md)
 - [Whom a mismatch hurts](mismatch.md)

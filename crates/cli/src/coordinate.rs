@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::{Args as _, FromArgMatches};
-use instep_coordinator::{LedgerCalls, Monitor, Shell};
+use instep_coordinator::{Archive, LedgerCalls, Monitor, Shell};
 use instep_net::{Listener, Security, SecurityArgs};
 use instep_protocol::coordinator::{Config, SaveMode};
 use instep_protocol::delegation::Grouping;
@@ -27,7 +27,7 @@ pub struct Args {
     /// The host by which others reach it, if that is not the one in --listen.
     #[arg(long, value_name = "HOST", value_parser = crate::address::host)]
     advertise: Option<String>,
-    /// Holds the ledger, unless that is in etcd.
+    /// Holds the ledger, unless that is in etcd, and with --http the log of the loss.
     #[arg(long, value_parser = crate::address::local_path())]
     dir: PathBuf,
     #[command(flatten)]
@@ -96,7 +96,7 @@ pub struct JobArgs {
     // Lets browsers and Prometheus watch the job. It is off because it opens another port. Turn it on for any job that
     // is monitored. The gain was not measured; a status costs the leader about 0.5 ms, twice a second. See
     // journal/observability.md.
-    /// Serve a read-only live page, /metrics and /health here. `instep status` prints the link.
+    /// Serve a read-only live page, /metrics and /health here, and keep a log of the loss in --dir. `instep status` prints the link.
     #[arg(long, value_name = "HOST:PORT", value_parser = crate::address::host_and_port)]
     http: Option<String>,
 }
@@ -130,6 +130,7 @@ impl JobArgs {
         &self,
         listener: &Listener,
         address: String,
+        dir: &Path,
         ledger: LedgerCalls,
         purpose: Option<Purpose>,
         security: &Security,
@@ -175,7 +176,9 @@ impl JobArgs {
             };
             let hint = if security.has_token() { "; `instep status` prints the link with its key" } else { "" };
             tracing::info!("the live page is at {url}{hint}");
-            monitor.spawn(shell.event_sender())?;
+            let archive = Archive::start(dir.into())?;
+            monitor.spawn(shell.event_sender(), archive.clone())?;
+            shell.log_scalars_in(archive);
             shell.announce_page(url);
         }
         Ok(shell)
@@ -213,7 +216,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             etcd_thread.spawn(async move { Ledger::etcd(&args.etcd).await.map(LedgerCalls::new) }).await??
         };
         let unsuitable = ledger.unsuitable();
-        let mut shell = args.job.shell(&listener, format!("{host}:{}", bound.port()), ledger, None, &security)?;
+        let mut shell =
+            args.job.shell(&listener, format!("{host}:{}", bound.port()), &args.dir, ledger, None, &security)?;
         writers.iter().for_each(|writers| shell.write_on(writers.handle().clone()));
         tracing::info!("listening on {bound}");
         let mut terminate = signal(SignalKind::terminate())?;
@@ -263,8 +267,9 @@ pub fn embed(job: &JobArgs, dir: &Path, security: &Security, purpose: Purpose) -
     let ledger = Ledger::embedded(&dir.join("ledger"))?;
     let listener = runtime.block_on(Listener::bind("127.0.0.1:0", security))?;
     let address = listener.local_addr().to_string();
-    let shell = runtime
-        .block_on(async { job.shell(&listener, address.clone(), LedgerCalls::new(ledger), Some(purpose), security) })?;
+    let shell = runtime.block_on(async {
+        job.shell(&listener, address.clone(), dir, LedgerCalls::new(ledger), Some(purpose), security)
+    })?;
     // Only a convenience, which a full disk must not make fatal.
     let published = crate::local_job::publish(dir, &address).ok();
     std::thread::Builder::new().name("instep-leader".into()).spawn(move || {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use instep_protocol::status::{Status, StepTimes};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Figures {
@@ -21,7 +21,7 @@ pub struct Figures {
 }
 
 /// In milliseconds, as in [`StepTimes`].
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Parts {
     pub compute: f64,
     pub stragglers: f64,

@@ -1,5 +1,6 @@
 //! The shell that runs the coordinator's machine: sockets, the ledger, the store and a clock. It decides nothing.
 
+mod archive;
 mod client;
 mod event_sender;
 mod figures;
@@ -10,6 +11,7 @@ mod shell;
 pub mod timeline;
 
 pub use self::ledger_calls::LedgerCalls;
+pub use archive::Archive;
 pub use client::Client;
 pub use event_sender::EventSender;
 pub use figures::Figures;

@@ -90,6 +90,7 @@ pub struct Status {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StepScalars {
     pub step: Step,
+    pub epoch: Epoch,
     pub values: BTreeMap<String, f64>,
 }
 

@@ -52,6 +52,10 @@ pub(crate) fn drifted(step: Step) {
     write(|| json!({ "event": "drifted", "step": step }));
 }
 
+pub(crate) fn unconfirmed() {
+    write(|| json!({ "event": "unconfirmed" }));
+}
+
 /// The loop asks for its next step.
 pub(crate) fn asked() {
     write(|| json!({ "event": "asked" }));

@@ -1,9 +1,10 @@
-//! `/metrics`. No label names a host or a worker: on spot machines they change all day, and each would be a new series.
+//! `/metrics`. Only the series that begin with `instep_host_` name a host, so a fleet whose names change all day can drop them.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 
 use instep_protocol::removal::RemovalCause;
-use instep_protocol::status::{Status, WorkerState};
+use instep_protocol::status::{HostStatus, NetworkCounts, Status, StepTimes, WorkerState};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
@@ -16,25 +17,40 @@ use crate::Figures;
 use crate::figures::Parts;
 
 type Label = [(&'static str, &'static str); 1];
+type Named = [(&'static str, String); 1];
 
 /// What accumulates over the steps that this process has led.
 pub struct Totals {
     steps: Histogram,
     parts: Family<Label, Counter<f64, AtomicU64>>,
+    /// By the name of a host that is connected.
+    straggled_s: BTreeMap<String, f64>,
 }
 
 impl Default for Totals {
     fn default() -> Self {
         // From 1 ms to three minutes, two buckets to a doubling.
-        Self { steps: Histogram::new(exponential_buckets(1e-3, 2f64.sqrt(), 36)), parts: Family::default() }
+        Self {
+            steps: Histogram::new(exponential_buckets(1e-3, 2f64.sqrt(), 36)),
+            parts: Family::default(),
+            straggled_s: BTreeMap::new(),
+        }
     }
 }
 
 impl Totals {
-    pub fn observe(&self, step: Parts) {
-        self.steps.observe(step.total() / 1e3);
-        for (part, ms) in step.named() {
-            self.parts.get_or_create(&[("part", part)]).inc_by(ms / 1e3);
+    pub fn observe(&mut self, steps: &[StepTimes], status: &Status) {
+        let earlier = std::mem::take(&mut self.straggled_s);
+        let so_far = |host: &HostStatus| (host.name.clone(), earlier.get(&host.name).copied().unwrap_or(0.));
+        self.straggled_s = status.hosts.iter().map(so_far).collect();
+        for step in steps {
+            self.steps.observe(Parts::of(step).total() / 1e3);
+            for (part, ms) in Parts::of(step).named() {
+                self.parts.get_or_create(&[("part", part)]).inc_by(ms / 1e3);
+            }
+            if let Some(seconds) = self.straggled_s.get_mut(&step.straggler) {
+                *seconds += step.straggle_ms / 1e3;
+            }
         }
     }
 }
@@ -86,7 +102,15 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals, scala
         registry.register("mismatches", "Mismatches that this leader has found", ConstCounter::new(status.mismatches));
         registry.register("workers", "Workers by what they are doing", workers(status));
         registry.register("scalar", "The newest value of each single number that the loop submits", latest(scalars));
+        register_hosts(registry.sub_registry_with_prefix("host"), status, totals);
     }
+    let NetworkCounts { sent_bytes, received_bytes, .. } = status.network;
+    registry.register(
+        "coordinator_sent_bytes",
+        "To hosts, operators and other coordinators",
+        ConstCounter::new(sent_bytes),
+    );
+    registry.register("coordinator_received_bytes", "From them", ConstCounter::new(received_bytes));
     let drifted = ConstCounter::new(removed(status, RemovalCause::Drift) + removed(status, RemovalCause::Tie));
     registry.register("drifted_workers", "Members that had to reload because the states differed", drifted);
     registry.register("removals", "Members that this coordinator has removed", removals(status));
@@ -97,6 +121,49 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals, scala
     // Writing to a string can't fail.
     encode(&mut text, &registry).ok();
     text
+}
+
+/// Hosts that share a name are added up.
+fn register_hosts(registry: &mut Registry, status: &Status, totals: &Totals) {
+    let mut counter = |name: &str, help: &str, count: fn(&HostStatus) -> u64| {
+        let family = Family::<Named, Counter>::default();
+        // A new leader has zeros until a host's first heartbeat, which would pass for a restart.
+        for host in status.hosts.iter().filter(|host| host.network.messages > 0) {
+            family.get_or_create(&named("host", &host.name)).inc_by(count(host));
+        }
+        registry.register(name, help, family);
+    };
+    counter("sent_bytes", "To other hosts and the coordinators", |host| host.network.sent_bytes);
+    counter("received_bytes", "From other hosts and the coordinators", |host| host.network.received_bytes);
+    counter("store_written_bytes", "Of the log and snapshots", |host| host.storage.store_written_bytes);
+    counter("store_read_bytes", "Of the log and snapshots", |host| host.storage.store_read_bytes);
+    counter("disk_written_bytes", "Of the log and snapshots", |host| host.storage.disk_written_bytes);
+
+    let mut gauge = |name: &str, help: &str, value: fn(&HostStatus) -> f64| {
+        let family = Family::<Named, Gauge<f64, AtomicU64>>::default();
+        for host in &status.hosts {
+            family.get_or_create(&named("host", &host.name)).inc_by(value(host));
+        }
+        registry.register(name, help, family);
+    };
+    gauge("workers", "Its workers, whether members or not", |host| host.workers.len() as f64);
+    gauge("silent_seconds", "Since the leader last heard it", |host| host.silent_ms as f64 / 1e3);
+    gauge("disk_failing", "1 while it can't write to its disk", |host| host.disk_failing.into());
+
+    let straggled = Family::<Named, Counter<f64, AtomicU64>>::default();
+    for (host, seconds) in &totals.straggled_s {
+        straggled.get_or_create(&named("host", host)).inc_by(*seconds);
+    }
+    registry.register(
+        "straggler_seconds",
+        "How long the first host has waited in steps in which this one was last",
+        straggled,
+    );
+}
+
+/// The encoder writes a label's value as it is.
+fn named(label: &'static str, value: &str) -> Named {
+    [(label, value.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n"))]
 }
 
 fn removed(status: &Status, cause: RemovalCause) -> u64 {
@@ -112,12 +179,10 @@ fn removals(status: &Status) -> Family<Label, Counter> {
     family
 }
 
-fn latest(scalars: &ScalarHistory) -> Family<[(&'static str, String); 1], Gauge<f64, AtomicU64>> {
+fn latest(scalars: &ScalarHistory) -> Family<Named, Gauge<f64, AtomicU64>> {
     let family = Family::<_, Gauge<f64, AtomicU64>>::default();
     for (name, value) in scalars.latest() {
-        // The encoder writes a label's value as it is.
-        let name = name.replace('\\', r"\\").replace('"', r#"\""#).replace('\n', r"\n");
-        family.get_or_create(&[("name", name)]).set(value);
+        family.get_or_create(&named("name", name)).set(value);
     }
     family
 }

@@ -10,11 +10,12 @@ use hyper::body::Incoming;
 use hyper::header::{self, HeaderName, HeaderValue};
 use hyper::{Method, StatusCode};
 use instep_net::{Security, check_same_user};
-use instep_protocol::{Step, trace};
+use instep_protocol::{Epoch, JobId, Step, trace};
 use tokio::sync::watch;
 
 use super::View;
-use crate::{Error, EventSender, timeline};
+use crate::archive::log::Mark;
+use crate::{Archive, Error, EventSender, timeline};
 
 type Request = hyper::Request<Incoming>;
 type Response = hyper::Response<Full<Bytes>>;
@@ -40,12 +41,18 @@ const STALE: Duration = Duration::from_secs(5);
 pub struct Site {
     security: Security,
     event_sender: EventSender,
+    archive: Archive,
     view: watch::Receiver<Option<Arc<View>>>,
 }
 
 impl Site {
-    pub(super) fn new(security: Security, event_sender: EventSender, view: watch::Receiver<Option<Arc<View>>>) -> Self {
-        Self { security, event_sender, view }
+    pub(super) fn new(
+        security: Security,
+        event_sender: EventSender,
+        archive: Archive,
+        view: watch::Receiver<Option<Arc<View>>>,
+    ) -> Self {
+        Self { security, event_sender, archive, view }
     }
 
     /// `local` and `peer` are the two ends of the request's connection.
@@ -69,7 +76,11 @@ impl Site {
             ("/status.json", Some(view)) => respond(JSON, view.json.clone()),
             ("/metrics", Some(view)) => respond(OPEN_METRICS, view.metrics.clone()),
             ("/timeline.json", Some(view)) => self.timeline(request, view.committed).await,
-            _ => refuse(StatusCode::NOT_FOUND, "there are /, /status.json, /metrics, /timeline.json and /health"),
+            ("/scalars.jsonl", Some(view)) => self.scalars(request, view.job).await,
+            _ => refuse(
+                StatusCode::NOT_FOUND,
+                "there are /, /status.json, /metrics, /scalars.jsonl, /timeline.json and /health",
+            ),
         }
     }
 
@@ -80,6 +91,19 @@ impl Site {
         }
         let bearer = field(request, header::AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer "));
         bearer.or_else(|| parameter(request, "key")).is_some_and(|key| self.security.admits_viewer(key))
+    }
+
+    /// One page of the log: from a step on, or else the newest.
+    async fn scalars(&self, request: &Request, job: Option<JobId>) -> Response {
+        let Ok(from) = parameter(request, "from").map(str::parse::<u64>).transpose() else {
+            return refuse(StatusCode::BAD_REQUEST, "`from` is a number");
+        };
+        let Some(job) = job else { return respond(TEXT, "") };
+        let before = Mark { step: Step(from.unwrap_or(0).saturating_sub(1)), epoch: Epoch(u64::MAX) };
+        match self.archive.read_after(job, before, from.is_none()).await {
+            Some(lines) => respond(TEXT, lines),
+            None => refuse(StatusCode::SERVICE_UNAVAILABLE, "the log of the scalars can't be read"),
+        }
     }
 
     async fn timeline(&self, request: &Request, committed: Step) -> Response {

@@ -6,32 +6,35 @@ use instep_protocol::Step;
 use instep_protocol::scalars::MOST_SCALARS;
 use instep_protocol::status::StepScalars;
 
+use crate::archive::log::Mark;
+
 const POINTS: usize = 600;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct ScalarHistory {
     /// A name that is submitted only now and then, as after an evaluation, keeps its values in between.
     pub series: BTreeMap<String, VecDeque<(Step, f64)>>,
-    newest: Step,
+    pub newest: Mark,
 }
 
 impl ScalarHistory {
-    /// Takes a status's reports, oldest first, of which most have been seen before.
+    /// Takes reports, oldest first, of which some may have been seen before.
     pub fn update(&mut self, reports: &[StepScalars]) {
-        let (Some(first), Some(last)) = (reports.first(), reports.last()) else { return };
-        if last.step < self.newest {
-            // The job has given steps up.
-            self.series.values_mut().for_each(|points| points.retain(|(step, _)| *step < first.step));
-            self.newest = Step(0);
-        }
-        for report in reports.iter().filter(|report| report.step > self.newest) {
+        for report in reports {
+            let mark = Mark { step: report.step, epoch: report.epoch };
+            if !mark.follows(self.newest) {
+                continue;
+            }
+            if mark.step <= std::mem::replace(&mut self.newest, mark).step {
+                // The job has given steps up.
+                self.series.values_mut().for_each(|points| points.retain(|(step, _)| *step < mark.step));
+            }
             for (name, value) in &report.values {
                 let points = self.series.entry(name.clone()).or_default();
                 points.push_back((report.step, *value));
                 points.drain(..points.len().saturating_sub(POINTS));
             }
         }
-        self.newest = last.step;
         self.series.retain(|_, points| !points.is_empty());
         while self.series.len() > MOST_SCALARS {
             let stalest = self.series.iter().min_by_key(|(_, points)| points.back().map(|(step, _)| *step));
@@ -47,10 +50,12 @@ impl ScalarHistory {
 
 #[cfg(test)]
 mod tests {
+    use instep_protocol::Epoch;
+
     use super::*;
 
     fn report(step: u64, name: &str, value: f64) -> StepScalars {
-        StepScalars { step: Step(step), values: [(name.into(), value)].into() }
+        StepScalars { step: Step(step), epoch: Epoch(1), values: [(name.into(), value)].into() }
     }
 
     #[test]
@@ -59,7 +64,7 @@ mod tests {
         history.update(&[report(1, "loss", 9.), report(2, "loss", 8.)]);
         history.update(&[report(2, "loss", 8.), report(3, "loss", 7.)]);
         assert_eq!(history.series["loss"].len(), 3);
-        history.update(&[report(2, "loss", 5.)]);
+        history.update(&[StepScalars { epoch: Epoch(2), ..report(2, "loss", 5.) }]);
         assert_eq!(history.series["loss"], [(Step(1), 9.), (Step(2), 5.)]);
     }
 

@@ -217,7 +217,7 @@ impl Agent {
             let step = Step(opening.step.0.saturating_sub(1));
             let id = EvaluationId { step, items: 5, ..EvaluationId::default() };
             let messages = [
-                ToAgent::Scalars(Scalars { step, bits: vec![("loss".into(), 1)] }),
+                ToAgent::Scalars(vec![Scalars { step, epoch: opening.epoch, bits: vec![("loss".into(), 1)] }]),
                 ToAgent::Excuse(Duration::from_millis(1)),
                 ToAgent::Evaluate(Some(EvaluationRequest { id, done: None })),
             ];

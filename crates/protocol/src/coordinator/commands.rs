@@ -29,6 +29,7 @@ impl Coordinator {
         match (&mut self.role, command) {
             (_, Command::Status) => Answer::Status(Box::new(self.status())),
             (_, Command::Decide(decision)) => self.handle_decision(decision),
+            (_, Command::ScalarLog(..)) => Answer::Refused("this coordinator keeps no log of the scalars".into()),
             (_, Command::FinalSnapshot) => self.final_snapshot(),
             (Role::Leading(_), Command::Snapshot) if committed.snapshot.is_some() => Answer::Snapshot {
                 record: committed.clone(),
@@ -60,6 +61,15 @@ impl Coordinator {
 
     pub fn status(&self) -> Status {
         explain::status(&self.cx, &self.view())
+    }
+
+    /// The scalars of the steps that were committed since the last call, for the log.
+    pub fn take_committed_scalars(&mut self) -> Vec<crate::status::StepScalars> {
+        let Role::Leading(leader) = &mut self.role else { return Vec::new() };
+        let Context { now, committed, job, config, .. } = &self.cx;
+        // One host's reports are in order, and its coordinator may exit with it at any moment.
+        let wait = if config.embedded { Time::ZERO } else { crate::scalars::GAP_WAIT };
+        leader.timing.scalars.release(*now, committed.step, &job.history, wait)
     }
 
     /// The answer to [`Command::FinalSnapshot`].

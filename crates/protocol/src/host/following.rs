@@ -143,6 +143,9 @@ impl Host {
         if is_new_leader && !self.traces.is_empty() {
             self.cx.send(ToLeader::Traces(self.traces.clone()));
         }
+        if !self.scalars.is_empty() {
+            self.cx.send(ToLeader::Scalars(self.scalars.clone().into_vec()));
+        }
     }
 
     /// A leader that can't begin its term says that the job has ended. Every step of such a job is committed, so its

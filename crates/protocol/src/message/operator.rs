@@ -26,6 +26,8 @@ pub enum Command {
     Stop,
     /// The traces of some steps from this one on.
     Timeline(Step),
+    /// The lines of a coordinator's log of the scalars that follow the line of this step and epoch.
+    ScalarLog(crate::JobId, Step, crate::Epoch),
     /// Makes a demand again, unless it is met. The leader that took it may be gone.
     Insist(Demand),
     /// The client repeats this until it is answered with [`Answer::Done`] or [`Answer::Refused`].
@@ -110,6 +112,8 @@ pub enum Answer {
     /// Ask the leader, if there is one.
     NotLeader(Option<String>),
     Timeline(crate::trace::Timeline),
+    /// Whole lines. There may be more.
+    ScalarLog(String),
     /// The demand is only in a leader's memory so far.
     Pending(Demand),
     /// The decision is carried out, with this outcome.

@@ -80,7 +80,7 @@ pub enum ToLeader {
     },
     /// What the host has kept of `ToHost::Trace`, in answer to a welcome by a new leader.
     Traces(crate::trace::Traces),
-    Scalars(crate::scalars::Scalars),
+    Scalars(Vec<crate::scalars::Scalars>),
     /// The host has read all that `ToHost::TrialRead` asks for.
     TrialReadDone(AttemptId),
     /// Answers `ToHost::HashResult`. Unlike [`Self::Hashed`], these were taken after the loops had got the state.

@@ -29,6 +29,8 @@ pub enum Event {
     Drifted {
         step: u64,
     },
+    /// It is a step's sole survivor, and replays that step to check it.
+    Unconfirmed,
     /// The loop has asked for its next step.
     Asked,
     Offered,

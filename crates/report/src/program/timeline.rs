@@ -57,6 +57,7 @@ fn add_worker(timeline: &mut Timeline, record: &Record, account: &Account) {
                 timeline.refusals += usize::from(is_in_step);
                 (offered_us, is_in_step) = (Some(line.t_us), true);
             }
+            Event::Unconfirmed if offered_us.take().is_some() => timeline.replays.push(record.label.clone()),
             Event::Applied(applied) => is_in_step &= applied.replayed,
             Event::Loaded { .. }
                 if offered_us.take().is_some_and(|at_us| account.is_healthy(&record.label, &(at_us..line.t_us))) =>

@@ -47,7 +47,33 @@ function scalar([name, points]) {
   return html("section", {}, html("h2", {}, name, " ", newest), chart);
 }
 
+const FLOWS = {
+  sent: (host) => host.network.sent_bytes,
+  written: (host) => host.storage.store_written_bytes,
+  read: (host) => host.storage.store_read_bytes,
+};
+// The hosts' counters in the last few answers, oldest first.
+const counters = [];
+
+// Bytes a second of each flow, over the hosts that were there throughout. Before the second answer there are none.
+function rates(status) {
+  const heard = status.hosts.filter((host) => host.network.messages > 0);
+  counters.push({ at: performance.now(), hosts: new Map(heard.map((host) => [host.id, host])) });
+  counters.splice(0, counters.length - 10);
+  const [then, now] = [counters[0], counters.at(-1)];
+  const stayed = heard.filter((host) => then.hosts.has(host.id));
+  const rate = (count) => stayed.reduce((sum, host) => sum + count(host) - count(then.hosts.get(host.id)), 0) / ((now.at - then.at) / 1000);
+  return then !== now && stayed.length > 0 && Object.fromEntries(Object.entries(FLOWS).map(([name, count]) => [name, rate(count)]));
+}
+
+function bytes(count) {
+  const power = Math.min(Math.floor(Math.log10(Math.max(count, 1)) / 3), 5);
+  return `${number(count / 1000 ** power, power > 0 && count < 100 * 1000 ** power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
+}
+
 function tiles(status, figures) {
+  const moved = rates(status);
+  const rate = (flow) => (moved ? `${bytes(moved[flow])}/s` : "–");
   const tile = (title, value, note) =>
     html("div", { class: "tile" }, html("small", {}, title), html("b", {}, value), html("small", {}, note));
   const known = (text) => (figures ? text() : "–");
@@ -61,6 +87,8 @@ function tiles(status, figures) {
     tile("Mean step", known(() => `${millis(total(figures.mean))} ms`), known(() => `${number(figures.steps_per_s, 1)} a second`)),
     tile("Samples", number(status.samples), known(() => `${number(figures.samples_per_s)} a second`)),
     tile("Members", number(status.members.length), `${number(status.learners.length)} learners`),
+    tile("Network", rate("sent"), "sent by all hosts"),
+    tile("Store", status.store === null ? "–" : rate("written"), status.store === null ? "there is none" : `written; ${rate("read")} read`),
     tile("Drift", number(drift + tie), "states reloaded"),
     tile("Epoch", number(status.epoch), status.epochs.length ? `since step ${number(status.epochs.at(-1).step)}` : ""),
   ];
@@ -78,7 +106,7 @@ function grid(status) {
   element.classList.toggle("named", hosts.length <= 160);
 
   const block = (host) => {
-    const about = `${host.name} at ${host.address}${host.disk_failing ? ", whose disk is failing" : ""}`;
+    const about = `${host.name} at ${host.address}${host.disk_failing ? ", whose disk is failing" : ""}\n${bytes(FLOWS.sent(host))} sent, ${bytes(FLOWS.written(host))} stored`;
     const cell = ([worker, state]) =>
       html("i", { style: `background: var(--${state})`, title: `${ranks.get(worker) ?? ""}${worker}: ${state}\n${about}` });
     const attributes = { class: host.disk_failing ? "host failing" : "host", title: about };

@@ -164,7 +164,7 @@ impl Leader {
                 }
                 self.durability.discard_abandoned(cx, host, &self.snapshots);
             }
-            ToLeader::Scalars(scalars) => self.timing.handle_scalars(scalars),
+            ToLeader::Scalars(reports) => self.timing.scalars.handle_reports(&reports),
             ToLeader::Traces(copies) => self.timing.handle_traces(cx, copies),
             ToLeader::Roster(roster) => {
                 self.detector.handle_woken(cx.now, host, &peer.wake_candidates(&roster));

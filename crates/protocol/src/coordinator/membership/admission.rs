@@ -65,6 +65,7 @@ impl Admission {
             | Command::Snapshot
             | Command::Hold(_)
             | Command::Timeline(_)
+            | Command::ScalarLog(..)
             | Command::Decide(_)
             | Command::FinalSnapshot => {
                 return Answer::Refused("not a proposal".into());

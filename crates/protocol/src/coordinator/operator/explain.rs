@@ -91,7 +91,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         epochs: job.history.iter().cloned().collect(),
         removals: view.removals.recent(cx.now),
         removals_by_cause: view.removals.by_cause.clone(),
-        scalars: leader.iter().flat_map(|leader| leader.timing.scalars.iter().cloned()).collect(),
+        scalars: leader.map(|leader| leader.timing.scalars.recent(&job.history)).unwrap_or_default(),
         commit_lag_ms: age_ms(cx.ages.commit_lag()),
         network: NetworkCounts::default(),
         steps: leader.iter().flat_map(|leader| leader.timing.steps.iter().cloned()).collect(),

@@ -7,8 +7,8 @@ use super::negotiation::Negotiation;
 use crate::coordinator::{Action, Context};
 use crate::message::ToHost;
 use crate::saved::AgreedStep;
-use crate::scalars::Scalars;
-use crate::status::{StepScalars, StepTimes};
+use crate::scalars::Collector;
+use crate::status::StepTimes;
 use crate::trace::{Trace, Traces};
 use crate::{Time, trace};
 
@@ -23,20 +23,12 @@ pub struct Timing {
     pub last_agreed: Time,
     pub steps: VecDeque<StepTimes>,
     pub traces: Traces,
-    pub scalars: VecDeque<StepScalars>,
+    pub scalars: Collector,
 }
 
 impl Timing {
     pub fn new(now: Time) -> Self {
-        Self { last_agreed: now, steps: VecDeque::new(), traces: Traces::default(), scalars: VecDeque::new() }
-    }
-
-    pub fn handle_scalars(&mut self, scalars: Scalars) {
-        // A former rank 0 that wakes from a pause reports an old step.
-        if self.scalars.back().is_none_or(|newest| newest.step < scalars.step) {
-            self.scalars.push_back(scalars.into());
-            self.scalars.drain(..self.scalars.len().saturating_sub(RECENT_STEPS));
-        }
+        Self { last_agreed: now, steps: VecDeque::new(), traces: Traces::default(), scalars: Collector::default() }
     }
 
     /// Takes the traces that a host has kept for an earlier leader.
