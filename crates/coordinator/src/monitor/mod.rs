@@ -7,6 +7,7 @@ mod charts;
 mod follow;
 mod http;
 mod metrics;
+mod rates;
 mod routes;
 mod scalar_history;
 
@@ -109,6 +110,7 @@ struct History {
     /// They have a step that is not saved.
     are_charts_new: bool,
     totals: metrics::Totals,
+    meter: rates::Meter,
     /// As far as the log has them.
     scalars: ScalarHistory,
 }
@@ -136,6 +138,7 @@ impl History {
         let mut scalars = self.scalars.clone();
         scalars.update(leaders.map_or(&[], |status| &status.scalars));
         let figures = Figures::of(status);
+        let rates = leaders.and_then(|status| self.meter.update(Instant::now(), status));
 
         let history = json!({
             "every_ms": REFRESH.as_millis() as u64,
@@ -147,7 +150,9 @@ impl History {
             taken: Instant::now(),
             job: self.job,
             committed: status.committed,
-            json: json!({ "status": status, "figures": figures, "history": history }).to_string().into(),
+            json: json!({ "status": status, "figures": figures, "rates": rates, "history": history })
+                .to_string()
+                .into(),
             metrics: metrics::render(status, figures.as_ref(), &self.totals, &scalars).into(),
         }
     }

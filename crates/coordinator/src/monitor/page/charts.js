@@ -59,7 +59,7 @@ function stepChart(steps) {
     return svg("g", {}, svg("title", {}, about), ...PARTS.map(block));
   };
   const label = (share) => number(share * scale, scale < 2 ? 1 : 0);
-  return [...axes(label, `step ${number(steps[0][0])}`, number(steps.at(-1)[0])), ...steps.map(bar)];
+  return [...axes(label, `step ${number(steps[0][0])}`, steps.length < 40 ? "" : number(steps.at(-1)[0])), ...steps.map(bar)];
 }
 
 // JSON has null for NaN and infinity.

@@ -1,6 +1,7 @@
 // Asks for /status.json every second, and shows it.
 
 const STATES = ["computing", "waiting", "learning", "stalled", "spare", "resting", "silent"];
+const NAMED = ["learning", "stalled", "silent"];
 const show = (id, ...children) => document.getElementById(id).replaceChildren(...children);
 const key = (colour, text) => html("span", {}, html("i", { style: `background: var(--${colour})` }), text);
 
@@ -47,33 +48,13 @@ function scalar([name, points]) {
   return html("section", {}, html("h2", {}, name, " ", newest), chart);
 }
 
-const FLOWS = {
-  sent: (host) => host.network.sent_bytes,
-  written: (host) => host.storage.store_written_bytes,
-  read: (host) => host.storage.store_read_bytes,
-};
-// The hosts' counters in the last few answers, oldest first.
-const counters = [];
-
-// Bytes a second of each flow, over the hosts that were there throughout. Before the second answer there are none.
-function rates(status) {
-  const heard = status.hosts.filter((host) => host.network.messages > 0);
-  counters.push({ at: performance.now(), hosts: new Map(heard.map((host) => [host.id, host])) });
-  counters.splice(0, counters.length - 10);
-  const [then, now] = [counters[0], counters.at(-1)];
-  const stayed = heard.filter((host) => then.hosts.has(host.id));
-  const rate = (count) => stayed.reduce((sum, host) => sum + count(host) - count(then.hosts.get(host.id)), 0) / ((now.at - then.at) / 1000);
-  return then !== now && stayed.length > 0 && Object.fromEntries(Object.entries(FLOWS).map(([name, count]) => [name, rate(count)]));
-}
-
 function bytes(count) {
   const power = Math.min(Math.floor(Math.log10(Math.max(count, 1)) / 3), 5);
   return `${number(count / 1000 ** power, power > 0 && count < 100 * 1000 ** power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
 }
 
-function tiles(status, figures) {
-  const moved = rates(status);
-  const rate = (flow) => (moved ? `${bytes(moved[flow])}/s` : "–");
+function tiles(status, figures, rates) {
+  const rate = (flow) => (rates ? `${bytes(rates[flow])}/s` : "–");
   const tile = (title, value, note) =>
     html("div", { class: "tile" }, html("small", {}, title), html("b", {}, value), html("small", {}, note));
   const known = (text) => (figures ? text() : "–");
@@ -106,7 +87,7 @@ function grid(status) {
   element.classList.toggle("named", hosts.length <= 160);
 
   const block = (host) => {
-    const about = `${host.name} at ${host.address}${host.disk_failing ? ", whose disk is failing" : ""}\n${bytes(FLOWS.sent(host))} sent, ${bytes(FLOWS.written(host))} stored`;
+    const about = `${host.name} at ${host.address}${host.disk_failing ? ", whose disk is failing" : ""}\n${bytes(host.network.sent_bytes)} sent, ${bytes(host.storage.store_written_bytes)} stored`;
     const cell = ([worker, state]) =>
       html("i", { style: `background: var(--${state})`, title: `${ranks.get(worker) ?? ""}${worker}: ${state}\n${about}` });
     const attributes = { class: host.disk_failing ? "host failing" : "host", title: about };
@@ -114,10 +95,15 @@ function grid(status) {
   };
   show("grid", ...hosts.map(block));
   show("fleet-size", `${number(workers.length)} on ${number(hosts.length)}`);
-  show("states", ...STATES.map((state) => key(state, `${number(workers.filter((one) => one[1] === state).length)} ${state}`)));
+  // A wide fleet's blocks have no room for names, so the hosts that stand out are named here.
+  const where = (state) => {
+    const names = hosts.filter((host) => host.workers.some((one) => one[1] === state)).map((host) => host.name);
+    return NAMED.includes(state) && names.length ? ` on ${names.slice(0, 4).join(", ")}${names.length > 4 ? ", …" : ""}` : "";
+  };
+  show("states", ...STATES.map((state) => key(state, `${number(workers.filter((one) => one[1] === state).length)} ${state}${where(state)}`)));
 }
 
-function render({ status, figures, history }) {
+function render({ status, figures, rates, history }) {
   badge(...condition(status, figures));
   const snapshot = status.snapshot === null ? "no snapshot yet" : `snapshot of step ${number(status.snapshot)}`;
   const job = status.job === null ? "no job yet" : `job ${status.job}, generation ${status.generation}`;
@@ -129,7 +115,7 @@ function render({ status, figures, history }) {
   show("removals", removals(status));
   show("warnings", ...status.warnings.map((text) => html("p", {}, text)));
   show("scalars", ...Object.entries(history.scalars).map(scalar));
-  show("tiles", ...tiles(status, figures));
+  show("tiles", ...tiles(status, figures, rates));
   show("goodput", ...goodputChart(history.goodput, history.every_ms));
   show("steps", ...stepChart(history.steps));
   const name = (part) => (part === "void" ? "void attempts" : part);
@@ -137,7 +123,7 @@ function render({ status, figures, history }) {
   grid(status);
   const straggler = (one) => [one.host, `${one.times} of ${figures.steps}`, `${millis(one.behind_ms)} ms`];
   table("stragglers", ["host", "steps", "behind the first"], (figures?.stragglers ?? []).map(straggler));
-  const epoch = (note) => [number(note.epoch), number(note.step), number(note.members), note.reason];
+  const epoch = (note) => [number(note.epoch), number(note.step), number(note.members), html("div", { title: note.reason }, note.reason)];
   table("epochs", ["epoch", "from step", "members", "why"], status.epochs.slice(-8).reverse().map(epoch));
 }
 
