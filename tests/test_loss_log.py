@@ -105,8 +105,8 @@ def test_steps_that_a_blackout_gave_up_are_not_logged_and_a_lone_coordinator_kee
 
     coordinator.kill()
     coordinator.start()
-    cluster.wait_status(lambda now: now["steps"], "a step of the new leader")
-    assert history(page)["steps"][0][0] < cluster.status()["steps"][0]["step"]
+    first = cluster.wait_status(lambda now: now["steps"], "a step of the new leader")["steps"][0]["step"]
+    assert wait_until(lambda: history(page)["steps"], "the page's next refresh")[0][0] < first
     cluster.operate("stop")
     check_log(cluster, coordinator, cluster.status()["committed"])
 
