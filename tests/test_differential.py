@@ -63,6 +63,10 @@ def test_programs_train_as_they_do_without_instep(cluster, front):
     compare(cluster, *(f"{front},{case}" for case in CASES[front]))
 
 
+def test_a_mix_trains_as_it_does_without_instep(cluster):
+    compare(cluster, "loop,4,data=mix,event=new_sizes,sizes=micro_batch", "trainer,4,data=mix,event=kill")
+
+
 def test_loader_processes_leave_a_samplers_order_alone(cluster):
     compare(cluster, "lightning,1,data=own_generator,processes=fresh")
 

@@ -5,6 +5,7 @@ test_readme.py runs the README's samples, and the tests in deploy/ those for Slu
 
 import re
 import sys
+from collections import Counter
 from pathlib import Path
 
 import pytest
@@ -121,11 +122,22 @@ def test_a_loss_spike_is_undone_as_the_manual_says(cluster):
     assert spoilt > 1000 and mended == [1, 1]
 
 
+def test_a_batch_grows_and_data_is_added_as_the_manual_says(cluster):
+    (program,), (commands,) = [it for it in samples("data.md", "python") if "--batch" in it], samples("data.md", "sh")
+    record = "        open('trained', 'a').write(''.join(f'{step.number} {item}\\n' for item in items))\n"
+    (cluster.dir / "train.py").write_text(program.replace("step.advance()\n", "if step.commit():\n    " + record))
+    Operator(cluster).run(commands)
+    rows = [line.split() for line in (cluster.dir / "trained").read_text().splitlines()]
+    assert Counter(int(step) for step, _, _ in rows) == {step: 16 if step <= 50 else 32 for step in range(1, 151)}
+    assert Counter(int(step) for step, kind, _ in rows if kind == "book") == dict.fromkeys(range(101, 151), 8)
+    assert len({(kind, number) for _, kind, number in rows}) == len(rows)
+
+
 def test_no_other_page_has_a_sample_that_nothing_runs():
     def pages_with(language):
         return {page.stem for page in ROOT.glob("docs/*.md") if samples(page.name, language)}
 
-    assert pages_with("sh") == {"fleet", "operations", "recovery", "drill", "going-back", "groups"}
+    assert pages_with("sh") == {"fleet", "operations", "recovery", "drill", "going-back", "groups", "data"}
     assert pages_with("python") == {"migrating", "data", "diloco", "trainers", "going-back", "groups"}
 
 

@@ -1,7 +1,7 @@
 """The items, and the sources that a program may read their numbers from."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -27,18 +27,35 @@ def loader_options(case: Case) -> dict[str, Any]:
     return {"num_workers": int(case.has("processes")), "persistent_workers": case["processes"] == "persistent"}
 
 
+def _shards(parts: list[list[int]], **options: Any) -> Any:
+    import instep.data
+
+    def read(shard: int, start: int) -> Iterator[int]:
+        yield from parts[shard][start:]
+
+    return instep.data.Shards(list(map(len, parts)), read, **options)
+
+
+def pass_of(case: Case, items: range) -> Callable[[int], object]:
+    """Gives the pass that a position is in. Each set of a mix has passes of its own."""
+    if case["data"] != "mix":
+        return lambda position: position // len(items)
+    source, lengths = sharded(case, items).source, [len(items) - 12, 7, 5]
+    return lambda position: source(position)[1] // lengths[source(position)[0]]
+
+
 def sharded(case: Case, items: range, **sizes: int) -> Any:
-    """A data set of `instep.data`, with three shards of different lengths. Each process has its own files."""
+    """A data set of `instep.data`, of three shards or sets of different lengths. Each process has its own files."""
     import instep.data
 
     parts = [list(items[:5]), list(items[5:12]), list(items[12:])]
     options: dict[str, Any] = {"seed": case.seed, **sizes}
     if case["data"] == "shards":
-
-        def read(shard: int, start: int) -> Iterator[int]:
-            yield from parts[shard][start:]
-
-        return instep.data.Shards(list(map(len, parts)), read, window=3, **options)
+        return _shards(parts, window=3, **options)
+    if case["data"] == "mix":
+        # The weights change inside a step, and the third set comes in only then.
+        sets = [_shards([part[:3], part[3:]], **options) for part in reversed(parts)]
+        return instep.data.mix(sets, {0: [3, 1, 0], 45: [2, 1, 1]})
     folder = Path(f"data/{os.getpid()}-{items.start}").absolute()
     folder.mkdir(parents=True, exist_ok=True)
     if case["data"] == "tokens":

@@ -6,6 +6,7 @@ from harness import log
 
 from .case import NEW_RATE, STEPS, Case
 from .compare import differences
+from .data import pass_of
 from .recipe import Recipe
 from .stages import first_position, sizes_of, stages_of
 
@@ -57,7 +58,8 @@ def _check_items(case: Case, counted: dict[int, Events], new_sizes_after: int | 
         found += differences("items/of other data", sorted(set(items.values()) - set(data)), [])
         # The job's first data is counted from position 0, and a later sampler begins a pass with its first step.
         origin = 0 if min(items) == first else min(items)
-        distinct = {((position - origin) // len(data), item) for position, item in items.items()}
+        pass_at = pass_of(case, data)
+        distinct = {(pass_at(position - origin), item) for position, item in items.items()}
         if repeats := len(items) - len(distinct):
             found.append(f"items: {repeats} of {data} come again within a pass")
     return found

@@ -56,7 +56,7 @@ class Script:
     def data(self) -> tuple[Any, Any]:
         """The training data and its sampler, or `None` for the trainer's own shuffle."""
         case, items = self.case, range(30 if self.case["last_batch"] == "short" else 32)
-        if case["data"] in ("shards", "parquet"):
+        if case["data"] in ("shards", "parquet", "mix"):
             shards = sharded(case, items, global_batch=8, micro_batch=4)
             passes = [[epoch * len(items) + index for index in items] for epoch in range(EPOCHS)]
             return shards, SequentialSampler(shards) if self.launch else _ByEpoch(passes)
