@@ -72,6 +72,7 @@ def rust(records: Records) -> list[Task]:
     return [command(records, "rust", [*MAKE, "test-rust"], Place.ALONE)]
 
 
+MINIO = ["tests/minio/test_minio.py", "tests/minio/test_long_run.py"]
 SUITES = {
     "lint": Suite(["lint-tools"], lambda records: [make("lint-python")], ["lint-rust"]),
     "rust": Suite(["tools"], rust, ["build-rust-tests"]),
@@ -80,7 +81,7 @@ SUITES = {
     "scenarios": Suite(["test-tools"], lambda records: [scenario(records, number) for number in listed_scenarios()]),
     "judge": Suite(["test-tools"], judge),
     "oldest": Suite(["test-tools", "oldest-trainers"], oldest),
-    "minio": Suite(["minio-tools"], lambda records: [Selection(["tests/minio/test_minio.py"]).listing(records)]),
+    "minio": Suite(["minio-tools"], lambda records: [Selection(MINIO).listing(records)]),
     "deploy": Suite(["deploy-tools"], deploy),
 }
 
