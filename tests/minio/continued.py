@@ -15,8 +15,9 @@ LENGTH = 16
 
 
 def build(folder):
-    model = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32).train()
-    # They are nine tenths of the weights, and MinIO frees what is deleted only minutes later.
+    # In float32, plain PyTorch's loss with this model moves by 0.04 if a batch is merely cut in two.
+    model = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float64).train()
+    # They are most of the weights, and MinIO frees what is deleted only minutes later.
     for embedding in model.get_input_embeddings(), model.get_output_embeddings():
         embedding.requires_grad_(False)
     return model, torch.optim.AdamW([weight for weight in model.parameters() if weight.requires_grad], 2e-5)

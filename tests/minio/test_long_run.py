@@ -23,16 +23,20 @@ from test_manual import samples
 from test_monitoring import TOKEN
 
 MODEL = "EleutherAI/pythia-14m"
+COMMON_TOKENS = 8192
+"""The rest of the vocabulary is left out, which makes the state a quarter as large."""
 pytestmark = pytest.mark.timeout(900)
 
 
 def prepare(cluster, bucket):
     """Saves the model, and puts token files in the bucket and beside it. Returns rows that no file has."""
-    AutoModelForCausalLM.from_pretrained(MODEL).save_pretrained(cluster.dir / "model")
+    model = AutoModelForCausalLM.from_pretrained(MODEL)
+    model.resize_token_embeddings(COMMON_TOKENS)
+    model.save_pretrained(cluster.dir / "model")
     tokenizer, seen = AutoTokenizer.from_pretrained(MODEL), set()
     code = "".join(Path(module.__file__).read_text() for module in (argparse, typing, pydoc_data.topics))
     for name, text in {"prose": "".join(pydoc_data.topics.topics.values()), "code": code[:200_000]}.items():
-        tokens = tokenizer(text, verbose=False).input_ids
+        tokens = [token for token in tokenizer(text, verbose=False).input_ids if token < COMMON_TOKENS]
         rows = zip(*[iter(tokens)] * continued.LENGTH, strict=False)
         # A row is known by its tokens, so none may be in the files twice.
         rows = np.array([row for row in dict.fromkeys(rows) if row not in seen], np.uint16)
@@ -114,14 +118,13 @@ def test_a_pretrained_model_is_rehearsed_steered_and_trained_as_in_plain_pytorch
         if step == kept:
             with torch.no_grad():
                 exported = float(continued.loss_of(continued.build(cluster.dir / "kept")[0], held_out))
-                assert exported == pytest.approx(float(continued.loss_of(model, held_out)), abs=1e-3)
+                assert exported == pytest.approx(float(continued.loss_of(model, held_out)), abs=1e-4)
                 assert abs(exported - untrained) > 0.01
 
     for coordinator in cluster.coordinators:
         wait_until(lambda of=coordinator: len(logged(of)) >= last, "the whole log")
         found = {row["step"]: row["values"]["loss"] for row in logged(coordinator)}
-        print("DIFF", last, max(abs(found[s] - losses[s]) for s in losses), exported, untrained)
-        assert found == pytest.approx(losses, abs=2e-3)
+        assert found == pytest.approx(losses, abs=1e-4)
 
     expected = [(step, tuple(row)) for step, rows in batches.items() for row in rows]
     assert len({row for _, row in expected}) == len(expected) == cluster.status()["samples"]
