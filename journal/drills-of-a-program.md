@@ -27,5 +27,9 @@ A replacement counts as able from the moment that it is started, so the program'
 The drill attaches the workers, as it does stand-ins, and takes their environment from the launcher's own functions. Under a real `instep run` it could not add or hold back a single worker, and a crash would be hidden by a restart.
 So a worker that ends by itself stops the drill. A fault reaches a worker's descendants too, since the command may be a script.
 
+## The story of a long run
+`tests/minio/test_long_run.py` rehearses a program beside its real job, and then takes that job through every command of the manual. Its first version failed by 0.017 in an evaluation.
+That was the model, Pythia-14M: in float32, plain PyTorch's own loss moved by up to 0.04 within 21 steps when each batch was cut in two, and the job matched the cut batches to 1e-6 for as long. In float64 the job's 105 losses agreed with whole batches to 1e-6.
+
 ## Limits
 `slow` on one worker and `mismatch` need the program's help, and are left out. No drill of a program has run on a GPU.

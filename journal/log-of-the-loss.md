@@ -25,3 +25,6 @@ A step can still be missed, if the two reporters and their successors all die wi
 ## Metrics that name hosts
 They had no such label, since each name of a spot machine is a new series. But a user could then not see which host is slow or silent. The nine series that name one share a prefix, so that one rule drops them.
 The bytes are counted where messages already were, by one more atomic addition for each frame or batch, and ride on the heartbeat. The cost to a step was not measured.
+
+## The page with many hosts
+A screenshot of a drill of 200 hosts showed three faults: the tiles wrapped, no host had a name, and the first epoch's reason filled a screen. The legend now names the hosts that are learning, stalled or silent. `/metrics` was then 95 kB.
