@@ -54,6 +54,8 @@ def sharded(case: Case, items: range, **sizes: int) -> Any:
         return _shards(parts, window=3, **options)
     if case["data"] == "mix":
         # The weights change inside a step, and the third set comes in only then.
+        # The job compares no items of a program's own `read`, so the sets of two mixes need other seeds to differ.
+        options["seed"] += items.start
         sets = [_shards([part[:3], part[3:]], **options) for part in reversed(parts)]
         return instep.data.mix(sets, {0: [3, 1, 0], 45: [2, 1, 1]})
     folder = Path(f"data/{os.getpid()}-{items.start}").absolute()

@@ -57,7 +57,8 @@ def _check_items(case: Case, counted: dict[int, Events], new_sizes_after: int | 
     for data, items in trained.items():
         found += differences("items/of other data", sorted(set(items.values()) - set(data)), [])
         # The job's first data is counted from position 0, and a later sampler begins a pass with its first step.
-        origin = 0 if min(items) == first else min(items)
+        # A mix always takes the job's own positions.
+        origin = 0 if min(items) == first or case["data"] == "mix" else min(items)
         pass_at = pass_of(case, data)
         distinct = {(pass_at(position - origin), item) for position, item in items.items()}
         if repeats := len(items) - len(distinct):
