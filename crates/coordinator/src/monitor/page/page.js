@@ -1,6 +1,7 @@
 // Asks for /status.json every second, and shows it.
 
 const STATES = ["computing", "waiting", "learning", "stalled", "spare", "resting", "silent"];
+const NAMED = ["learning", "stalled", "silent"];
 const show = (id, ...children) => document.getElementById(id).replaceChildren(...children);
 const key = (colour, text) => html("span", {}, html("i", { style: `background: var(--${colour})` }), text);
 
@@ -47,7 +48,13 @@ function scalar([name, points]) {
   return html("section", {}, html("h2", {}, name, " ", newest), chart);
 }
 
-function tiles(status, figures) {
+function bytes(count) {
+  const power = Math.min(Math.floor(Math.log10(Math.max(count, 1)) / 3), 5);
+  return `${number(count / 1000 ** power, power > 0 && count < 100 * 1000 ** power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
+}
+
+function tiles(status, figures, rates) {
+  const rate = (flow) => (rates ? `${bytes(rates[flow])}/s` : "–");
   const tile = (title, value, note) =>
     html("div", { class: "tile" }, html("small", {}, title), html("b", {}, value), html("small", {}, note));
   const known = (text) => (figures ? text() : "–");
@@ -61,6 +68,8 @@ function tiles(status, figures) {
     tile("Mean step", known(() => `${millis(total(figures.mean))} ms`), known(() => `${number(figures.steps_per_s, 1)} a second`)),
     tile("Samples", number(status.samples), known(() => `${number(figures.samples_per_s)} a second`)),
     tile("Members", number(status.members.length), `${number(status.learners.length)} learners`),
+    tile("Network", rate("sent"), "sent by all hosts"),
+    tile("Store", status.store === null ? "–" : rate("written"), status.store === null ? "there is none" : `written; ${rate("read")} read`),
     tile("Drift", number(drift + tie), "states reloaded"),
     tile("Epoch", number(status.epoch), status.epochs.length ? `since step ${number(status.epochs.at(-1).step)}` : ""),
   ];
@@ -78,7 +87,7 @@ function grid(status) {
   element.classList.toggle("named", hosts.length <= 160);
 
   const block = (host) => {
-    const about = `${host.name} at ${host.address}${host.disk_failing ? ", whose disk is failing" : ""}`;
+    const about = `${host.name} at ${host.address}${host.disk_failing ? ", whose disk is failing" : ""}\n${bytes(host.network.sent_bytes)} sent, ${bytes(host.storage.store_written_bytes)} stored`;
     const cell = ([worker, state]) =>
       html("i", { style: `background: var(--${state})`, title: `${ranks.get(worker) ?? ""}${worker}: ${state}\n${about}` });
     const attributes = { class: host.disk_failing ? "host failing" : "host", title: about };
@@ -86,10 +95,15 @@ function grid(status) {
   };
   show("grid", ...hosts.map(block));
   show("fleet-size", `${number(workers.length)} on ${number(hosts.length)}`);
-  show("states", ...STATES.map((state) => key(state, `${number(workers.filter((one) => one[1] === state).length)} ${state}`)));
+  // A wide fleet's blocks have no room for names, so the hosts that stand out are named here.
+  const where = (state) => {
+    const names = hosts.filter((host) => host.workers.some((one) => one[1] === state)).map((host) => host.name);
+    return NAMED.includes(state) && names.length ? ` on ${names.slice(0, 4).join(", ")}${names.length > 4 ? ", …" : ""}` : "";
+  };
+  show("states", ...STATES.map((state) => key(state, `${number(workers.filter((one) => one[1] === state).length)} ${state}${where(state)}`)));
 }
 
-function render({ status, figures, history }) {
+function render({ status, figures, rates, history }) {
   badge(...condition(status, figures));
   const snapshot = status.snapshot === null ? "no snapshot yet" : `snapshot of step ${number(status.snapshot)}`;
   const job = status.job === null ? "no job yet" : `job ${status.job}, generation ${status.generation}`;
@@ -101,7 +115,7 @@ function render({ status, figures, history }) {
   show("removals", removals(status));
   show("warnings", ...status.warnings.map((text) => html("p", {}, text)));
   show("scalars", ...Object.entries(history.scalars).map(scalar));
-  show("tiles", ...tiles(status, figures));
+  show("tiles", ...tiles(status, figures, rates));
   show("goodput", ...goodputChart(history.goodput, history.every_ms));
   show("steps", ...stepChart(history.steps));
   const name = (part) => (part === "void" ? "void attempts" : part);
@@ -109,7 +123,7 @@ function render({ status, figures, history }) {
   grid(status);
   const straggler = (one) => [one.host, `${one.times} of ${figures.steps}`, `${millis(one.behind_ms)} ms`];
   table("stragglers", ["host", "steps", "behind the first"], (figures?.stragglers ?? []).map(straggler));
-  const epoch = (note) => [number(note.epoch), number(note.step), number(note.members), note.reason];
+  const epoch = (note) => [number(note.epoch), number(note.step), number(note.members), html("div", { title: note.reason }, note.reason)];
   table("epochs", ["epoch", "from step", "members", "why"], status.epochs.slice(-8).reverse().map(epoch));
 }
 

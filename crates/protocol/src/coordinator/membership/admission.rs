@@ -79,6 +79,7 @@ impl Admission {
             | Command::Snapshot
             | Command::Hold(_)
             | Command::Timeline(_)
+            | Command::ScalarLog(..)
             | Command::Decide(_)
             | Command::Keep(_)
             | Command::FinalSnapshot => {
