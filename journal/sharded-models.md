@@ -21,6 +21,22 @@ A process whose copy of a replicated value differs gets another hash than the he
 
 **K is in each step, and not in the state.** The design had it among the settings, which would have made the hash depend on it. A step now submits an empty tensor whose name has K. Members that differ get a mismatch, a replay with another K is refused, and after `instep stop` there is nothing to replay, so no flag is needed.
 
+**Blocks with several owners.** Each process fetched its bytes of them whenever the state was hashed, which is up to 256 KiB for each cut array. That cost does not shrink with K, as the gradients' share does.
+
+| option | verdict |
+| --- | --- |
+| Send those bytes to one owner's device. | It puts a collective into every hash, and without NVLink that crosses the bus too. |
+| Pass XXH3's accumulators from owner to owner. | Each owner waits for the last, and a small array has K of them. |
+| Send the sums of each KiB. | Chosen. XXH3 adds eight sums for each KiB, which depend only on its bytes and the block's seed. So a device sends 64 bytes for it, and the owner chains them on the CPU (`crates/hash/src/rounds.rs`). Only a KiB that is cut, and a block's last, are fetched. |
+
+Eight processes with shards of 2 MiB under AdamW, as a lone group that hashes everything twice in a step, sent 1.75 times their share of the gradients to the simulated host. They now send 1.06, and the last one 1.07, and receive 1.01. A test holds them to 1.1.
+A 1.3B model's shards are 2 to 8 MiB at K = 8, so that is its worst case. The time of the sums on a GPU was not measured.
+
+**Snapshots.** They were fetched at a meeting into the shared mirror, and copied from there into the arena. So the loop waited for the bus, and the host held the state once more.
+Now each process clones its own rows on its device, as [a plain worker does](gpu-step.md), and a thread writes them straight to their places in the arena (`group/snapshot.rs`). It posts how far it has got in shared memory, and a thread of the head hashes and reports a slice once all are past it.
+Rows in host memory, or on a device without room for a clone, take the same path, and that process's next `apply` waits for its own thread. A new snapshot waits for the last one's threads, so one word for each process is enough.
+A test holds one process's thread while the group takes three steps, and then resumes from that snapshot. Its speed on a GPU was not measured.
+
 ## The gradients
 | | sharded | replicated |
 | --- | --- | --- |
@@ -32,7 +48,21 @@ The processes of a replicated model may have other gradients, or none. So the bu
 
 FSDP hangs, or adds one parameter's gradient to another's, if its processes make different passes. Each forward pass of the root is therefore an exchange, and the processes compare their counts of gradients at the step's end. Both give an error that names the remedy.
 
-**Sums in `apply`.** The design refused them, since a backend's order depends on the machine. But Muon makes six all-reduces for each matrix, and the refusal would come when the step is in the log. So an all-reduce is done as an all-gather and a sum in process order. A reduce-scatter is still refused.
+**Sums in `apply`.** The design refused them, since a backend's order depends on the machine. But Muon makes six all-reduces for each matrix, and the refusal would come when the step is in the log. So every sum, mean or product is done as an all-gather and a reduction in process order, also for a reduce-scatter. Only NCCL's sum with a factor is refused.
+
+**Random numbers in `apply`.** A draw for a shard should differ between processes, and a draw for a decision must not. The two are the same call, so both are refused.
+That can't come before the step's gradients are in the log, since only `apply` shows the draw, and it runs on agreed gradients. A rehearsal at `join` would call the program's callbacks with invented results, and would miss a later draw.
+But the log has only gradients, which are right. The error comes before the noisy state is hashed, saved or trained on. A test resumes such a job with the mended program, and every step equals the plain process's.
+
+**An exception inside a pass.** FSDP then still takes itself to be in the pass, and keeps gathered parameters in the model. So after `abort` the guard reported that parameters had been replaced. The adapter now calls `reset_iter_state` itself, and refuses a step that goes on without `abort`, since that call drops gradients.
+If only one process has the exception and catches it, the others wait in a collective until the group is removed as late and killed.
+
+**Two differences that were no bugs.** An independent review found both by comparing with the plain process.
+
+| program | its difference | why | the test |
+| --- | --- | --- | --- |
+| `torch.optim.Muon` | 3e-3 | It iterates in bfloat16, whatever the weights' type, and shards round otherwise. Under FSDP without instep, one step of a small model differed from the unsharded one by 2e-2 of its length. | The same iteration in float64 agrees to 1e-8. |
+| `set_reduce_scatter_unused_params` | 1e-2 | FSDP then gives an unused parameter zeros in place of no gradient, as it is asked to, and AdamW steps it. | With those zeros, the plain process agrees to 1e-8. |
 
 ## The traps, planted
 Each was planted by itself in a copy of the package, and the tests were run.
@@ -69,6 +99,4 @@ A profile of 400 sharded parameters under AdamW showed the description of the `D
 
 ## What is left
 - The five cases of `tests/gpu/sharded.py` passed on one H200 with PyTorch 2.11, with one process on NCCL and two on Gloo. Besides that, only PyTorch 2.16 has run it, and `_groups/fsdp.py` reads private attributes.
-- A block of the state with several owners crosses the bus whenever the whole state is hashed. That is up to 256 KiB for each cut array and process: by arithmetic about a quarter of a process's gradients for a 1.3B model at K = 8, and a twentieth for an 8B one. XXH3's sums for each KiB are independent, so a device could send 64 bytes in place of each.
-- A snapshot of a sharded state is fetched at a meeting, and is not frozen on the device.
 - A sharded job can't gain a sharded part of `extra_state`, and an unsharded job's snapshot can't be loaded into shards. The second needs only a rule for which moments are cut.

@@ -76,6 +76,8 @@ pub struct Status {
     pub hosts: Vec<HostStatus>,
     /// The last hosts whose workers could not join, within an hour and newest first.
     pub refused: Vec<RefusedJoiner>,
+    /// Set once `instep require` has been given. Only a leader knows it.
+    pub rollout: Option<RolloutStatus>,
     pub epochs: Vec<EpochNote>,
     /// The members that have left in the last minute.
     pub removals: Vec<Removal>,
@@ -86,6 +88,18 @@ pub struct Status {
     pub scalars: Vec<StepScalars>,
     /// Of the coordinator that answers.
     pub network: NetworkCounts,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RolloutStatus {
+    /// The version of the program that is required.
+    pub version: String,
+    /// The hosts of other versions that have yet to leave.
+    pub other_hosts: u32,
+    /// The members with that version that have passed their trial.
+    pub successors: u32,
+    /// The workers that have left for those.
+    pub replaced_workers: u32,
 }
 
 /// A host that the job has turned away, or one of whose workers has failed before it had taken a step.
@@ -107,6 +121,7 @@ pub fn printable(text: &str) -> String {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StepScalars {
     pub step: Step,
+    pub epoch: Epoch,
     pub values: BTreeMap<String, f64>,
 }
 
@@ -126,6 +141,17 @@ pub struct NetworkCounts {
     pub messages: u64,
     /// Those that it has begun by dialling.
     pub handshakes: u64,
+    /// Of whole frames, without what TLS and TCP add.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+/// The bytes of the log and of snapshots that a host has moved since it started. Repeated requests count again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageCounts {
+    pub store_written_bytes: u64,
+    pub store_read_bytes: u64,
+    pub disk_written_bytes: u64,
 }
 
 /// A mismatch, with the fields of the workers' error.
@@ -159,6 +185,8 @@ pub struct HostStatus {
     pub name: String,
     pub address: String,
     pub zone: Option<String>,
+    /// `--program-version`.
+    pub program_version: Option<String>,
     /// In a wide job, the name of the host through which it speaks to the leader.
     pub delegate: Option<String>,
     pub silent_ms: u64,
@@ -172,6 +200,7 @@ pub struct HostStatus {
     pub workers: Vec<(String, WorkerState)>,
     pub catching_up: Option<CatchingUp>,
     pub network: NetworkCounts,
+    pub storage: StorageCounts,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
