@@ -41,6 +41,12 @@ function removals({ removals_by_cause: counts }) {
   return commonest.map(([cause, count]) => `${number(count)} ${cause.replace("_", " ")}`).join(", ") || "none by this coordinator";
 }
 
+function program({ hosts, rollout }) {
+  const versions = Map.groupBy(hosts, (host) => host.program_version ?? "no version");
+  const counts = [...versions].map(([version, { length }]) => `${version} on ${number(length)} ${length === 1 ? "host" : "hosts"}`);
+  return [counts.join(", "), rollout && `${rollout.version} is required`].filter(Boolean).join("; ") || "–";
+}
+
 function scalar([name, points]) {
   const [step, value] = points.at(-1);
   const newest = html("small", {}, `${brief(value, 5)} at step ${number(step)}`);
@@ -113,7 +119,9 @@ function render({ status, figures, rates, history }) {
   show("survives", status.leading ? status.survives : "only the leader knows");
   show("mismatch", lastMismatch(status));
   show("removals", removals(status));
-  show("warnings", ...status.warnings.map((text) => html("p", {}, text)));
+  show("program", program(status));
+  const refused = status.refused.map((one) => `${one.host} was refused ${number(one.ago_ms / 1000)} s ago: ${one.reason}`);
+  show("warnings", ...[...status.warnings, ...refused].map((text) => html("p", {}, text)));
   show("scalars", ...Object.entries(history.scalars).map(scalar));
   show("tiles", ...tiles(status, figures, rates));
   show("goodput", ...goodputChart(history.goodput, history.every_ms));
