@@ -15,12 +15,11 @@ LENGTH = 16
 
 
 def build(folder):
-    # In float32, plain PyTorch's loss with this model moves by 0.04 if a batch is merely cut in two.
-    model = AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float64).train()
-    # They are most of the weights, and MinIO frees what is deleted only minutes later.
-    for embedding in model.get_input_embeddings(), model.get_output_embeddings():
-        embedding.requires_grad_(False)
-    return model, torch.optim.AdamW([weight for weight in model.parameters() if weight.requires_grad], 2e-5)
+    model = AutoModelForCausalLM.from_pretrained(folder).train()
+    # Each step's gradients go to MinIO, which frees what is deleted only minutes later, so most weights are frozen.
+    for name, weight in model.named_parameters():
+        weight.requires_grad_(weight.ndim == 1 or "attn.c_proj" in name)
+    return model, torch.optim.AdamW([weight for weight in model.parameters() if weight.requires_grad], 1e-4)
 
 
 def mixture(tokens, more_code_from):

@@ -22,15 +22,15 @@ from test_loss_log import logged
 from test_manual import samples
 from test_monitoring import TOKEN
 
-MODEL = "EleutherAI/pythia-14m"
-COMMON_TOKENS = 8192
-"""The rest of the vocabulary is left out, which makes the state a quarter as large."""
+MODEL = "distilbert/distilgpt2"
+COMMON_TOKENS = 4096
+"""Only these and the first layer are kept, which makes the state 44 MB."""
 pytestmark = pytest.mark.timeout(900)
 
 
 def prepare(cluster, bucket):
     """Saves the model, and puts token files in the bucket and beside it. Returns rows that no file has."""
-    model = AutoModelForCausalLM.from_pretrained(MODEL)
+    model = AutoModelForCausalLM.from_pretrained(MODEL, n_layer=1, attn_pdrop=0.0, embd_pdrop=0.0, resid_pdrop=0.0)
     model.resize_token_embeddings(COMMON_TOKENS)
     model.save_pretrained(cluster.dir / "model")
     tokenizer, seen = AutoTokenizer.from_pretrained(MODEL), set()
