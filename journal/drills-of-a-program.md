@@ -30,6 +30,7 @@ So a worker that ends by itself stops the drill. A fault reaches a worker's desc
 ## The story of a long run
 `tests/minio/test_long_run.py` rehearses a program beside its real job, and then takes that job through every command of the manual. Its first version failed by 0.017 in an evaluation.
 That was the model, Pythia-14M: in float32, plain PyTorch's own loss moved by up to 0.04 within 21 steps when each batch was cut in two, and the job matched the cut batches to 1e-6 for as long. In float64 the job's 105 losses agreed with whole batches to 1e-6.
+The test now uses DistilGPT2's first layer and its 4,096 commonest tokens, with most weights frozen. In float32, its 77 losses agreed to 1e-6. It took 70 s and 1.6 GB of disk on a busy machine.
 
 ## Limits
 `slow` on one worker and `mismatch` need the program's help, and are left out. No drill of a program has run on a GPU.
