@@ -47,6 +47,9 @@ These are the losses for which the survivors were already waiting, in one run of
 
 24 hosts with one worker each have no local sums, and also take 49 to 61 ms. So the time is that of one lane which moves 16 MB through TLS and the kernel, and only fewer passes over those bytes would shorten it.
 
+## medium.toml
+One run of 26 s got 0.81, with a first loss that cost 300 ms. Its median calm step took 363 ms, and 44 of those lay between the last submission and the last shard. Half of the step's bytes [come at the very end](summing-ahead.md#what-is-left), so nothing in the schedule was changed.
+
 ## What the aims would need
 - **The worst step** is a calm one, the silence and the repeated exchange: 320 + 160 + 55 ms, and 150 more at [a job's first loss](takeover-time.md#a-jobs-first-loss). For 500 ms, every loss must be found within about 115 ms. Healthy hosts were silent for up to 105 ms in quiet runs.
 - **Asking the silent host's kernel,** by a new connection, would tell a starved process from a lost machine, and could give the first loss the short limit. It was not built, since a virtual machine that stands still answers no better than a lost one.
