@@ -22,6 +22,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [DiLoCo](diloco.md)
 - [A host's disk: what a synced write costs](disk.md)
 - [Making a drill's faults real](drill-faults.md)
+- [Drills of a user's own program](drills-of-a-program.md)
 - [Releasing a step before the ledger has it](early-release.md)
 - [What "finished" means](end-of-a-loop.md)
 - [Sharing an evaluation out](evaluation.md)
@@ -37,18 +38,21 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Workers that keep giving a step up, and what `timeout` counts](giving-a-step-up.md)
 - [The step on a GPU](gpu-step.md)
 - [A grid of stable slots](grid.md)
+- [The main job's goodput in groups](group-goodput.md)
 - [The runtime's side of a worker with several processes](group-runtime.md)
 - [Proving the token, and TLS without certificates](handshake.md)
 - [The loop of the hash](hash.md)
 - [Herds: many hosts that need the state at once](herds.md)
 - [Histories that no design can tell apart](indistinguishable-histories.md)
 - [Joiners from the members' memory](joiners-from-memory.md)
+- [Keeping a step on request](keep-on-request.md)
 - [No worker drops what may be the only copy](keeping-the-only-copy.md)
 - [Keeping exactly every Nth step](kept-steps.md)
 - [Lanes: the all-reduce of large steps](lanes.md)
 - [Steps of a gigabyte](large-steps.md)
 - [When a host with one of the last copies may exit](last-copies.md)
 - [The ledger: one round trip, and a member that goes silent](ledger.md)
+- [The log of the loss](log-of-the-loss.md)
 - [No commit waits for a listing of the kept steps](long-listings.md)
 - [The manual](manual.md)
 - [Whom a mismatch hurts](mismatch.md)
@@ -72,6 +76,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Saying why a joiner was refused](refused-joiners.md)
 - [Restarting failed workers](restarts.md)
 - [Only progress holds data](retention.md)
+- [Rolling out a version of the program](rollouts.md)
 - [What decides the rounding of `apply`](rounding.md)
 - [How rounds are cut](rounds.md)
 - [The rules in detail](rules-in-detail.md)
@@ -88,6 +93,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Proving a snapshot, and saving one while hosts are lost](snapshot-proof.md)
 - [A standing plan of rounds](standing-plan.md)
 - [Checking a replay against a hash of the whole state](state-hash.md)
+- [Only a command lifts a stop](stop-and-resume.md)
 - [Changing the store](store-change.md)
 - [The store: its layout, conditional puts, and listings](store.md)
 - [Exporting in bounded memory](streaming-export.md)
@@ -152,6 +158,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An independent test of lanes](runs/tested-lanes.md)
 - [The manual, followed by a new user](runs/tested-manual.md)
 - [An independent test of the migration from 759261fb](runs/tested-migration.md)
+- [An independent test of the work on speed, groups and `--save-every`](runs/tested-speed-work.md)
 - [Tries at breaking the fixes for wrong models](runs/tested-wrong-models.md)
 - [Runs of the checks up to 759261fb](runs/verification.md)
 

@@ -12,7 +12,7 @@ mod coordinators;
 mod delegates;
 mod disk_scheduler;
 mod disk_writer;
-mod environment;
+pub mod environment;
 mod event_sender;
 pub mod fetch;
 mod hangs;
@@ -26,7 +26,7 @@ mod memory;
 mod message;
 mod notices;
 mod priority;
-mod process_tree;
+pub mod process_tree;
 mod processes;
 mod restarts;
 mod result_buffers;
@@ -71,6 +71,7 @@ pub struct Options {
     pub advertise: String,
     pub name: Option<String>,
     pub zone: Option<String>,
+    pub program_version: Option<String>,
     pub workers: u32,
     pub source: Source,
     /// Where to watch for a notice of preemption, besides signals.
