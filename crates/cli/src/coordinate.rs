@@ -237,7 +237,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 /// `None` on a machine with too few cores to gain from them. See journal/wake-ups.md.
 fn writer_threads() -> std::io::Result<Option<Runtime>> {
-    let threads = (std::thread::available_parallelism().map_or(1, usize::from) / 2).min(6);
+    let threads = (std::thread::available_parallelism().map_or(1, usize::from) / 2).min(if instep_probe::on!("WRITERS") { instep_probe::num!("WRITERS") as usize } else { 6 });
     let mut builder = Builder::new_multi_thread();
     builder.thread_name("instep-writer").on_thread_start(instep_agent::raise_thread_priority).enable_time();
     (threads > 1).then(|| builder.worker_threads(threads).build()).transpose()

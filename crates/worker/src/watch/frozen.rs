@@ -101,6 +101,7 @@ impl Frozen {
     }
 
     fn hash(&self) -> Taken {
+        instep_probe::mark(32, self.step.0, 0);
         let mut copies = &self.copies[..];
         let result = self.original.in_pieces(|data| {
             let mut copy = |part: &[u8]| copies.split_off(..part.len()).expect("every loose part has a copy");

@@ -68,7 +68,7 @@ impl Watch {
     /// Watches the state that `apply` has just left, before `step`, if that is possible and pays. Returns whether it does.
     pub fn arm(&mut self, step: Step, result: Arc<Flat<'static>>, keep: impl FnOnce() -> Option<KeptArrays>) -> bool {
         assert!(self.armed.is_none(), "the last result is still watched");
-        if result.bytes < LEAST_BYTES || !self.balance.should_watch() {
+        if instep_probe::on!("NOWATCH") || result.bytes < LEAST_BYTES || !self.balance.should_watch() {
             return false;
         }
         let stopwatch = Stopwatch::start();

@@ -49,6 +49,7 @@ impl FailureTimeout {
             self.false_suspicions.insert(who.host, (now, silence));
         }
         let silence = if self.vanished.remove(&who).is_some() { silence } else { as_member };
+        if silence > ms(if instep_probe::on!("BEAT") { instep_probe::num!("BEAT") } else { 50 } + 12) { instep_probe::mark(33, 0, silence.as_millis() as u64 * 2 + u64::from(who.serial > 0)); }
         let hiccups = self.hiccups.entry(if who.serial == 0 { Subject::Host } else { Subject::Worker }).or_default();
         while hiccups.pop_if(|(_, earlier)| *earlier <= silence).is_some() {}
         hiccups.push((now, silence));

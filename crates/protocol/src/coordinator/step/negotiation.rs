@@ -157,7 +157,9 @@ impl Negotiation {
             self.leaving.extend(closing.leaving.into_iter().map(|serial| WorkerId { host, serial }));
             self.trace.closed.push((host, cx.now));
             if self.closed == self.seats.len() {
+                instep_probe::mark(26, cx.job.agreed.0 + 1, 0);
                 self.finding = Some(results.judge(cx, &self.audit));
+                instep_probe::mark(27, cx.job.agreed.0 + 1, 0);
             }
         }
         if news {
@@ -291,6 +293,9 @@ impl Negotiation {
     /// The step, if every host has voted for the same results.
     pub fn step(&mut self, cx: &Context) -> Option<Arc<AgreedStep>> {
         if self.step.is_none() {
+            if self.is_voted() {
+                instep_probe::mark(28, cx.job.agreed.0 + 1, 0);
+            }
             let state_hash = self.state_hash()?;
             let digest = self.seats.values().next()?.vote?;
             let unanimous = self.seats.values().all(|seat| seat.vote == Some(digest));
