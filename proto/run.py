@@ -15,7 +15,7 @@ import traceback
 from summary import summarize
 
 ROOT = os.path.dirname(os.path.dirname(os.path.abspath(__file__)))
-WORKLOADS = {"main": "workloads/lumenfold-s3.toml", "calm": "proto/calm.toml", "medium": "proto/medium.toml",
+WORKLOADS = {"falls": "proto/falls.toml", "main": "workloads/lumenfold-s3.toml", "calm": "proto/calm.toml", "medium": "proto/medium.toml",
              "pauses": "proto/pauses.toml", "losses": "proto/losses.toml", "leader": "proto/leader.toml", "mediumcalm": "proto/mediumcalm.toml"}
 
 

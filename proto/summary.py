@@ -84,7 +84,7 @@ def path(folder, steps):
     print(" calm", len(calm), "mean:", " ".join(
         f"{k} {st.mean(c.get(k, 0) for c in calm):.1f}" + f"/{st.median(c[k] for c in calm):.1f}" * (k == "gap") for k in calm[0]))
     hic = sorted(agents[0][33])
-    print(" hiccups:", len(hic), *(f"{(t - start[first]) / 1e3:.1f}s:{x // 2}{'w' * (x % 2)}" for t, x in sorted(sorted(hic, key=lambda h: -h[1])[:9])))
+    print(" hiccups:", len(hic), *(f"{(t - start[first]) / 1e3:.1f}s:{x // 2}{'w' * (x % 2)}" for t, x in sorted(sorted(hic, key=lambda h: -h[1])[:3])))
     g = sorted(c["gap"] for c in calm)
     print(" calm gaps:", *(f"{g[int(len(g) * q)]:.0f}" for q in (0, .1, .5, .9, .95, .99)), "start:", *(f"{x:.0f}" for k, x in gaps if k == "start"))
     names = "parse thaw apply share whole offer step close wait".split()

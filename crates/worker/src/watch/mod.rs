@@ -130,7 +130,7 @@ impl Watch {
 
     /// Whether the watch is paused, and the state is the result. Its pages were all still protected when the pause began.
     pub fn is_paused_on(&self, now: &Flat<'_>) -> bool {
-        self.armed.as_ref().and_then(|armed| armed.paused.as_ref()).is_some_and(|frozen| frozen.is_unwritten(now))
+        !instep_probe::on!("NOCARRY") && self.armed.as_ref().and_then(|armed| armed.paused.as_ref()).is_some_and(|frozen| frozen.is_unwritten(now))
     }
 
     fn with_result<T>(&mut self, look: impl FnOnce(&Frozen, &Protection) -> T) -> Option<T> {
