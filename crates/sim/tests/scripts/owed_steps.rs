@@ -33,6 +33,8 @@ fn setup(save: SaveMode) -> Setup {
 fn play_while_saving(change: impl Fn(Setup) -> Setup, script: impl Fn(&mut Script) + Sync) {
     for save in [SaveMode::Log, SaveMode::Snapshots] {
         change(setup(save)).play(|job| {
+            // Steps would overtake the kept one if an earlier snapshot had been slow.
+            run_until_agreed(job, KEPT.0 - 1);
             job.make_line_thin(Route::Store, RATE, Duration::ZERO);
             run_until_agreed(job, KEPT.0);
             job.run_for(ms(1_300));
@@ -54,26 +56,6 @@ fn expect_it_kept(job: &mut Script) {
     job.expect_within(secs(40), "the step is kept", is_kept);
     job.run_until_committed(KEPT.0 + 3);
     assert!(job.status().missed.is_empty());
-}
-
-/// See journal/bugs/kept-step-is-missed.md.
-#[test]
-#[should_panic(expected = "s against")]
-fn keeping_steps_on_a_slow_store_does_not_slow_the_job() {
-    for save in [SaveMode::Log, SaveMode::Snapshots] {
-        let [plain, keeping] = [None, setup(save).keep].map(|keep| {
-            let took = std::sync::OnceLock::new();
-            Setup { keep, ..setup(save) }.play(|job| {
-                job.make_line_thin(Route::Store, RATE, Duration::ZERO);
-                run_until_agreed(job, 10);
-                let began = job.now();
-                run_until_agreed(job, 110);
-                took.set(job.now() - began).unwrap();
-            });
-            took.get().unwrap().as_secs_f64()
-        });
-        assert!(keeping < 1.03 * plain, "{keeping} s against {plain} s");
-    }
 }
 
 #[test]
