@@ -15,4 +15,5 @@ Status: fixed.
 **Cost.** On such a disk, a learner that has only just begun may have to load the newer snapshot.
 
 **It came back once,** in one of twenty runs, when a host began to keep its old snapshot if a new one was saved without it ([1252](1252-pause-lowers-the-copies.md)). In both failures that were kept, just the hosts whose writes failed had saved such a record.
-A host now does that only if it has room for two more snapshots, and a quarter of one for the log. Three brought 1252 back, and with two the disk still filled in 2 of 42 runs. On a smaller disk, a short pause can again lower the copies for a moment.
+Nothing is deleted while it does, so it now does that only if the room that is left is at least the smallest `--disk` that the job accepts: two snapshots, eight steps and 16 MiB.
+Multiples of the state were tried first. Three brought 1252 back, with two the disk still filled in 2 of 42 runs, and 2.25 suited only those two tests' steps. On a smaller disk, a short pause can again lower the copies for a moment.

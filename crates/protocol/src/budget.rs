@@ -96,6 +96,11 @@ impl Sizes {
         Need { bytes: self.state.saturating_mul(2).saturating_add(DISK_OVERHEAD), steps: FEWEST_LOGGED_STEPS }
     }
 
+    /// The smallest `--disk` that a job without a store accepts.
+    pub fn least_disk(self) -> u64 {
+        self.total(&self.disk())
+    }
+
     fn total(self, need: &Need) -> u64 {
         self.step.unwrap_or(0).saturating_mul(need.steps).saturating_add(need.bytes)
     }

@@ -148,8 +148,8 @@ impl Witness {
         let Some((old, new)) = old.zip(commit.snapshot.as_ref()).filter(|(old, new)| old.id != new.id) else { return };
         let copies_before = old.replicas.iter().map(|hosts| hosts.len()).min().unwrap_or(0);
         let is_less_safe = |hosts: &Replicas| hosts.len() < copies_before && !is_on_disk(hosts, disk);
-        // The new snapshot, the next and some log come first, since commits stop without those.
-        let has_room = cx.disk.room.is_none_or(|room| room >= (new.bytes / 4).saturating_mul(9));
+        // Nothing is deleted meanwhile, so what is left must be a disk that the job could run on by itself.
+        let has_room = cx.disk.room.is_none_or(|room| room >= cx.sizes().least_disk());
         if commit.store.is_none() && has_room && new.replicas.iter().any(is_less_safe) {
             self.keep_older_state(cx);
         }
@@ -296,5 +296,39 @@ impl Witness {
             last_piece_with_given_up: self.pieces.last().filter(|_| self.has_lost_record()).map(|(step, _)| *step),
             ..Inventory::default()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::HostId;
+    use crate::saved::{AgreedStep, Extent, Manifest};
+
+    const MB: u64 = 1_000_000;
+
+    /// Whether a host with so much room keeps its snapshot, when the two others have saved the next one without it.
+    fn keeps_older_snapshot(state_bytes: u64, step_bytes: u64, room: u64) -> bool {
+        let record = |id, disks: std::ops::Range<u64>| {
+            let replicas = vec![disks.map(|disk| HostId { disk, boot: 0 }).collect()];
+            let snapshot = Manifest { id, bytes: state_bytes, replicas, ..Manifest::default() };
+            Arc::new(CommitRecord { snapshot: Some(snapshot.into()), ..CommitRecord::default() })
+        };
+        let mut cx = Context::default();
+        let step = AgreedStep { step: Step(1), rounds: vec![Extent::new(step_bytes, 0)], ..AgreedStep::default() };
+        (cx.job.commit, cx.job.agreed, cx.job.pending) = (record(2, 1..3), Step(1), [Arc::new(step)].into());
+        cx.disk.room = Some(room);
+        let mut witness = Witness { newest: Some(record(1, 0..3)), ..Witness::default() };
+        witness.keep_safer_state(&mut cx);
+        witness.keeps_older_state()
+    }
+
+    #[test]
+    fn an_older_snapshot_is_kept_only_beside_room_for_two_snapshots_and_a_log() {
+        assert!(keeps_older_snapshot(40 * MB, 4 * MB, 129 * MB));
+        assert!(!keeps_older_snapshot(40 * MB, 4 * MB, 128 * MB));
+        // The log's share goes by the size of a step, and not by that of the state.
+        assert!(keeps_older_snapshot(1_000 * MB, MB, 2_100 * MB));
+        assert!(!keeps_older_snapshot(1_000 * MB, 300 * MB, 4_000 * MB));
     }
 }
