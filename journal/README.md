@@ -60,6 +60,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Watching the job without slowing it](observability.md)
 - [One authority for what is committed](one-authority.md)
 - [One map of the pieces, and one list of the wanted ones](one-view-of-the-pieces.md)
+- [Steps go on while a kept step is saved](overtaking-a-kept-step.md)
 - [Fewer passes over a step's bytes](passes.md)
 - [Whom to wait for](patience.md)
 - [Measuring the peers fairly](peers.md)

@@ -17,7 +17,7 @@ A snapshot becomes a kept one in `CommitRecord::updated`, if its step is a multi
 The cost is about 12 KB of each record for a kept step of 15.8 GB, by arithmetic. That is why `--keep-last` is 100 by default and 500 at most.
 
 ## When the next step is agreed
-This choice was [reversed](bugs/kept-step-is-missed.md) after 0.2.0: the next step waits again.
+This choice was [reversed](bugs/kept-step-is-missed.md) after 0.2.0, and steps now go on only beside [whole copies of the state](overtaking-a-kept-step.md).
 
 Only the workers have the state after step N, and only until they apply the next. The snapshot is ordered with step N, in place of any older one that is under way, and step N+1 is computed meanwhile.
 

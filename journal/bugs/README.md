@@ -35,7 +35,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A drill failed a sound job on a slow machine](drill-fails-on-a-slow-machine.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
 - [A joiner can stay out while the store is short of room](joiner-stays-out-at-the-real-size.md)
-- [A step that is due to be kept is missed](kept-step-is-missed.md)
 - [A stopped job stayed stopped when it was started again](late-pulse-keeps-a-stop.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
@@ -550,6 +549,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [K33: Workers load the state again without need, after a takeover](k33-needless-reloads.md)
 - [K35: Without a store, an export fails if the job logs six times the state while it reads](k35-export-holds-the-log.md)
 - [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)
+- [A step that is due to be kept is missed](kept-step-is-missed.md)
 - [After two ledgers, a job waited for ever for steps that its host had dropped, and named no command](kept-steps-that-a-rival-has-committed.md)
 - [The manual's etcd was open to the network](ks1-open-etcd.md)
 - [A token that can be guessed is accepted](ks3-guessable-token.md)

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::Step;
+use crate::job_state::JobState;
 use crate::piece::Replicas;
 use crate::saved::Manifest;
 
@@ -33,6 +34,29 @@ impl Default for KeepPolicy {
 impl KeepPolicy {
     pub fn wants(self, step: Step) -> bool {
         self.last > 0 && step > Step(0) && step.0.is_multiple_of(self.every)
+    }
+
+    /// The steps that it wants, from this one on.
+    pub fn steps_from(self, step: Step) -> impl Iterator<Item = Step> {
+        let first = step.0.max(1).checked_next_multiple_of(self.every).filter(|_| self.last > 0);
+        std::iter::successors(first, move |step| step.checked_add(self.every)).map(Step)
+    }
+}
+
+/// Names the whole copies of a step's result that hosts have made for one snapshot. See [`JobState::overtaken`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WholeCopyId {
+    pub step: Step,
+    pub snapshot: u64,
+    /// How many slices the state is cut in.
+    pub count: u32,
+    pub state_hash: u64,
+}
+
+impl WholeCopyId {
+    /// A copy may also be of a state that the loop had borrowed, or of an attempt that was given up.
+    pub fn is_result_of(&self, job: &JobState, step: Step) -> bool {
+        self.step == step && job.hash_after(step) == Some(self.state_hash)
     }
 }
 

@@ -44,6 +44,7 @@ pub struct Agent {
     computing: Vec<(Serial, AttemptStart)>,
     said: VecDeque<(Serial, ToAgent)>,
     was_wrong: bool,
+    kept_bytes: BTreeMap<PieceKey, u64>,
     attempt: AttemptId,
     disk: Disk,
 }
@@ -96,6 +97,7 @@ impl Agent {
             computing,
             said,
             was_wrong: true,
+            kept_bytes: Default::default(),
             attempt,
             disk,
         }
@@ -162,6 +164,7 @@ impl Agent {
                 Action::Tell(serial, message) => self.tell(serial, message),
                 Action::Begin(attempt, _) => self.attempt = attempt,
                 Action::Reduce(round) => self.reduce(&round),
+                Action::KeepSlice(key, source) => _ = self.kept_bytes.insert(key, self.slice_bytes(&source)),
                 Action::Write(write) => self.write(write, store),
                 Action::SaveRecord(record) => {
                     self.machine.handle_record_saved(record.id, true);
@@ -191,6 +194,7 @@ impl Agent {
     fn slice_bytes(&self, source: &Source) -> u64 {
         match source {
             Source::Slice { len, .. } => *len,
+            Source::Kept(key) => self.kept_bytes.get(key).copied().unwrap_or(0),
             Source::Shard { .. } | Source::Fetched => 0,
         }
     }

@@ -12,6 +12,7 @@ use super::persist::disk_snapshots::DiskSnapshots;
 use super::persist::kept_slices::KeptSnapshot;
 use super::persist::lost_pieces::LostPieces;
 use super::persist::shared_reserve::SharedReserve;
+use super::persist::whole_copy::{self, WholeCopy};
 use crate::budget::{Budget, Sizes};
 use crate::commit::CommitRecord;
 use crate::job_state::JobState;
@@ -51,6 +52,7 @@ pub struct Context {
     pub disk_snapshots: DiskSnapshots,
     pub lost_pieces: LostPieces,
     pub kept_snapshots: Vec<KeptSnapshot>,
+    pub whole_copy: Option<WholeCopy>,
     /// When this host last moved bytes.
     pub activity: Activity,
     /// The writes that are under way.
@@ -66,10 +68,12 @@ impl Context {
     }
 
     /// The newest step that a learner may be given: it is committed, or some member has applied it.
+    /// Only a host with a whole copy of an overtaken step goes beyond that.
     pub fn released(&self) -> Step {
         let uncommitted = (self.committed.step.0..self.job.agreed.0).rev();
         let mut steps = uncommitted.map_while(|before| self.job.step(Step(before + 1)));
-        steps.find(|step| step.finishes.advance).map_or(self.committed.step, |step| step.step)
+        let applied = steps.find(|step| step.finishes.advance).map_or(self.committed.step, |step| step.step);
+        whole_copy::lacked_step(self).map_or(applied, |overtaken| applied.min(overtaken))
     }
 
     /// Whether a learner that loads the saved state will probably find no log after it.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::attempt::Attempt;
-use super::persist::kept_slices;
 use super::persist::own_reserve::OwnReserve;
+use super::persist::{kept_slices, whole_copy};
 use super::workers::Worker;
 use super::{Action, Exit, Host, Link};
 use crate::AttemptId;
@@ -184,6 +184,7 @@ impl Host {
         self.witness.handle_committed();
         let before = std::mem::replace(&mut self.cx.committed, self.cx.job.commit.clone());
         self.supply.handle_committed(&self.cx, &before);
+        whole_copy::release_unneeded(&mut self.cx);
         self.ages.follow(&self.cx.job, self.cx.committed.state());
         self.trim();
         self.archive_hashes();
@@ -195,6 +196,7 @@ impl Host {
         self.follow_reserve();
         self.follow_shared_reserve();
         kept_slices::release_unneeded(&mut self.cx);
+        whole_copy::release_unneeded(&mut self.cx);
         if self.cx.job.can_step() {
             self.cx.seen_running_at = Some(self.cx.job.agreed);
         }

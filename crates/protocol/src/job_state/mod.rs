@@ -6,6 +6,7 @@
 mod apply;
 mod entry;
 mod farewell_hashes;
+mod overtaken;
 mod results;
 mod unlogged;
 

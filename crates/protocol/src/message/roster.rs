@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::JoinRequests;
 use crate::cursor::{Beginning, Pace};
+use crate::kept::WholeCopyId;
 use crate::loss::ReplayLimit;
 use crate::membership::Member;
 use crate::reserve::{AppliedStep, Reserve};
@@ -72,6 +73,8 @@ pub struct Roster {
     pub flushing: Vec<(Serial, Step)>,
     /// The newest of those steps that is before the job's snapshot.
     pub old_state: Option<AppliedStep>,
+    /// Its whole copy of a step that is to be kept.
+    pub whole_copy: Option<WholeCopyId>,
     /// One that the host has saved without a leader, until the ledger names it or a newer one.
     pub reserve: Option<Reserve>,
     /// A worker wants further steps of a finished job, whose state it can't fetch.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::{Duty, Hashes};
+use crate::kept::WholeCopyId;
 use crate::local::Copied;
 use crate::piece::Owner;
 use crate::saved::Segment;
@@ -63,4 +64,14 @@ pub struct Order {
     pub hold: bool,
     /// The writes that are reported. With a store, the disk is only a cache.
     pub required: Sink,
+    pub whole_copy: Option<WholeCopyOrder>,
+}
+
+/// What a host does with its whole copy of a step that is to be kept.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum WholeCopyOrder {
+    /// Its workers copy every slice, and not only those of the order.
+    Make,
+    /// The order's slices are taken from it, and no worker is asked.
+    Save(WholeCopyId),
 }

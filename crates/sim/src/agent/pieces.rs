@@ -79,6 +79,8 @@ impl Agent {
     }
 
     pub(super) fn keep_slice(&mut self, world: &mut World, key: PieceKey, source: &Source) {
+        let is_of_earlier_try = matches!(source, Source::Kept(whole) if whole.origin != !key.origin);
+        world.tally.add("slices saved from a whole copy that outlasted its snapshot", is_of_earlier_try.into());
         let piece = self.read_source(world, key, source);
         self.slices.extend(piece.map(|piece| (key, piece)));
     }
@@ -90,7 +92,8 @@ impl Agent {
     fn read_source(&mut self, world: &World, key: PieceKey, source: &Source) -> Option<Piece> {
         match *source {
             Source::Shard { round, shard } => self.buffers.get(&round)?.pieces.get(shard as usize).cloned(),
-            Source::Slice { .. } if let Some(kept) = self.slices.get(&key) => Some(kept.clone()),
+            Source::Slice { .. } | Source::Kept(_) if let Some(kept) = self.slices.get(&key) => Some(kept.clone()),
+            Source::Kept(other) => self.slices.get(&other).cloned(),
             Source::Slice { serial, place, len, hash } => {
                 let slice = world.arenas[self.workers[&serial].pid].slices.get(&place)?;
                 (part_hash(key.index.into(), slice) == hash).then(|| Piece { bytes: slice.clone(), len })

@@ -21,6 +21,8 @@ pub struct Budgets {
     strict_room: Option<u64>,
     /// What each member's host holds for joiners, or is about to.
     frozen_bytes: u64,
+    /// What each member's host holds for a kept step, or is about to.
+    pub whole_copy_bytes: u64,
     /// The hosts that have been told to exit.
     refused: BTreeSet<HostId>,
 }
@@ -30,10 +32,18 @@ impl Budgets {
         self.room_for_results
     }
 
-    /// The room for results that frozen states leave.
+    /// Whether a whole copy of a state leaves room for some further steps.
+    pub fn has_room_for_whole_copy(&self, cx: &Context, state_bytes: u64) -> bool {
+        let Demand { pending, next_step, .. } = Demand::of(cx);
+        let needed = state_bytes.saturating_add(pending).saturating_add(next_step.saturating_mul(2));
+        self.room_for_window().is_none_or(|room| needed <= room)
+    }
+
+    /// The room for results that frozen states and a whole copy leave.
     pub fn room_for_window(&self) -> Option<u64> {
         let beside_frozen = self.strict_room.map(|room| room.saturating_sub(self.frozen_bytes));
-        self.room_for_results.into_iter().chain(beside_frozen).min()
+        let room = self.room_for_results.into_iter().chain(beside_frozen).min()?;
+        Some(room.saturating_sub(self.whole_copy_bytes))
     }
 
     /// Shrinks the window by so many bytes. Returns whether they are free.
@@ -45,6 +55,7 @@ impl Budgets {
             return true;
         };
         let Demand { pending, next_step, .. } = Demand::of(cx);
+        let room = room.saturating_sub(self.whole_copy_bytes);
         let fits_beside = |results: u64| results.saturating_add(frozen_bytes) <= room;
         self.frozen_bytes = if fits_beside(next_step) { frozen_bytes } else { self.frozen_bytes.min(frozen_bytes) };
         fits_beside(pending)

@@ -21,7 +21,8 @@ impl Durability {
             return None;
         }
         // Choosing witnesses costs a look at every host, so it isn't tried on every message.
-        let is_stuck = self.is_held_back || self.lacks_witnesses() || !self.records.is_idle();
+        let awaits_kept = snapshots.saved().is_none() && cx.job.overtaken().is_some();
+        let is_stuck = self.is_held_back || awaits_kept || self.lacks_witnesses() || !self.records.is_idle();
         let may_have_news = self.segments.has_saved(cx.job.commit.step.next())
             || snapshots.is_ready(self.newest_for_snapshot(cx, cx.job.commit.step))
             || self.new_result_hash(cx, cx.job.commit.step).is_some()
@@ -77,6 +78,10 @@ impl Durability {
             update.segments = self.segments.ready(cx);
             let snapshot = snapshots.ready(cx, self.newest_for_snapshot(cx, update.last_step(&cx.job.commit)));
             update.snapshot = snapshot.and_then(|snapshot| self.snapshot_copies.complete(cx, snapshot));
+            let is_saved = |step: &Step| update.snapshot.as_ref().is_some_and(|new| new.manifest.step == *step);
+            if let Some(overtaken) = cx.job.overtaken().filter(|step| !is_saved(step)) {
+                update.segments.retain(|segment| segment.last <= overtaken);
+            }
             // A step that members wait for was checked before it was agreed. They could not save a snapshot of it.
             let was_checked = |step: &Arc<AgreedStep>| !cx.job.commit.inherits_unchecked(step);
             let is_checked = cx.job.pending.iter().any(|step| step.finishes.commit && was_checked(step));
@@ -96,7 +101,7 @@ impl Durability {
             update.ended_after = cx.job.unsaved_end(&cx.job.commit);
             update.kept_parts = self.kept_copies.unrecorded(cx);
             update.moves_kept_to_disks = self.kept_copies.unrecorded_move(cx);
-            update.keep_policy = kept::policy_to_record(cx);
+            update.keep_policy = kept::policy_to_record(cx, update.last_step(&cx.job.commit));
         }
         update
     }

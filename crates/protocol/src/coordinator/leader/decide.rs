@@ -181,7 +181,7 @@ impl Leader {
         cx.room.handle_state_size(self.snapshots.state_bytes);
         // When all leave together they stay members, to save the last snapshot.
         let ending = negotiation.leaving.len() == cx.job.assignment.by_rank.len();
-        if self.snapshots.await_kept(cx) {
+        if self.snapshots.await_kept(cx, &step, ending) {
             return None;
         }
         if self.snapshots.needs_remaining_room(cx) {

@@ -45,7 +45,8 @@ impl Leader {
                 if do_all_leave || cx.job.is_over() {
                     self.snapshots.order_last(cx);
                 } else if kept::is_owed(cx) {
-                    self.snapshots.order_kept(cx);
+                    let has_room = self.durability.has_room_for_whole_copy(cx, self.snapshots.state_bytes);
+                    self.snapshots.order_kept(cx, has_room);
                 } else {
                     if self.durability.is_snapshot_due_with(cx, step) {
                         self.snapshots.order_next(cx);

@@ -8,7 +8,7 @@ use super::first_step::ADMIT_AFTER;
 use super::gathering::has_gathered;
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::durability::Snapshots;
+use crate::coordinator::durability::{Snapshots, kept};
 use crate::coordinator::ending::finish;
 use crate::coordinator::integrity::changed_state;
 use crate::coordinator::shared::lateness::lateness;
@@ -114,7 +114,9 @@ impl Admission {
             // A host that has not followed the attempt would keep everyone waiting while it fetched the step.
             let job = &cx.job;
             let follows = |host: &HostInfo| job.listeners.contains(host) || job.membership.host(host.id).is_some();
-            self.add_joins(cx, detector, &mut proposal, follows);
+            // If the newest step is still to be kept, this one overtakes it.
+            let may_overtake = |host: &HostInfo| !kept::is_owed(cx) || job.membership.host(host.id).is_some();
+            self.add_joins(cx, detector, &mut proposal, |host| follows(host) && may_overtake(host));
         }
         // Without a store, the last members leave as they do after a notice: they stay members, to save the last snapshot.
         // One that has heard of its eviction too late for this step takes one more.
@@ -322,7 +324,8 @@ impl Admission {
         let is_for_exempt_only = changed_state::is_blocking(cx);
         for (peer, roster) in cx.fleet.awake(cx.now).filter(|(peer, _)| peer.applied.is_some()) {
             let over = job.stopped || proposal.stop || job.cursor.is_exhausted(roster.pace);
-            let is_current = finish::may_join(job, roster) && follows(peer.info());
+            let is_current =
+                finish::may_join(job, roster) && follows(peer.info()) && kept::may_overtake(cx, peer.info().id);
             if over || pace.is_some_and(|pace| pace != roster.pace) || !is_current {
                 continue;
             }

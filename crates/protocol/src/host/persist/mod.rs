@@ -14,4 +14,5 @@ pub mod saving;
 pub mod segments;
 pub mod shared_reserve;
 mod trimming;
+pub mod whole_copy;
 pub mod witness;

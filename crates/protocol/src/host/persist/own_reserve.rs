@@ -221,6 +221,7 @@ impl Host {
             hold: true,
             required: Sink::Disk,
             revision: 0,
+            whole_copy: None,
         };
         let mut saving = Saving::handle_order(self.saving.take(), &mut self.cx, &self.workers, order);
         saving.is_own = true;

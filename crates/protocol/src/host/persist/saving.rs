@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::kept_slices::{self, KeptSnapshot};
+use super::whole_copy;
 use crate::audit::Hashes;
 use crate::host::workers::Worker;
 use crate::host::{Action, Context, Source, Write, WriteId};
-use crate::local::{Copied, SnapshotTask, ToWorker};
-use crate::message::{Order, Sink, SnapshotReport, ToLeader};
+use crate::local::{Copied, SliceHashes, SnapshotTask, ToWorker};
+use crate::message::{Order, Sink, SnapshotReport, ToLeader, WholeCopyOrder};
 use crate::piece::{ObjectName, PieceKey};
 use crate::saved::{Manifest, slice_range};
 use crate::transfer::Failure;
@@ -75,12 +76,21 @@ impl Saving {
         }
         let able: Vec<Serial> = order.from.iter().copied().filter(is_able).collect();
         let can_write = order.required == Sink::Store || !cx.disk.is_hung(cx.now);
+        let from_whole_copy = whole_copy::ordered_slices(cx, &order).filter(|_| can_write);
         if can_write && !able.is_empty() {
+            let slices = match order.whole_copy {
+                Some(WholeCopyOrder::Make) => {
+                    // Its own slices come first, so that their puts begin meanwhile.
+                    let others = (0..count).filter(|slice| !order.slices.contains(slice));
+                    order.slices.iter().copied().chain(others).collect()
+                }
+                _ => order.slices.clone(),
+            };
             // Starting anywhere, so that it is not always the same workers that are kept from their compute.
-            for (&slice, turn) in order.slices.iter().zip(snapshot as u16 as usize..) {
+            for (slice, turn) in slices.into_iter().zip(snapshot as u16 as usize..) {
                 chores.entry(able[turn % able.len()]).or_insert_with(|| blank.clone()).copy.push(slice);
             }
-        } else {
+        } else if from_whole_copy.is_none() {
             refusals.push(SnapshotReport::NotCopied(order.slices.clone()));
         }
         let copiers = chores.iter().filter(|(_, chore)| !chore.copy.is_empty());
@@ -96,6 +106,9 @@ impl Saving {
         };
         chores.into_iter().for_each(|(serial, chore)| cx.tell(serial, ToWorker::SnapshotTask(chore)));
         refusals.into_iter().for_each(|report| saving.report(cx, report));
+        if let Some((copied, sources)) = from_whole_copy {
+            saving.save(cx, copied, sources);
+        }
         saving
     }
 
@@ -163,7 +176,12 @@ impl Saving {
             sources.push(Source::Slice { serial, place, len, hash: slice.checksum });
             place = place.saturating_add(len);
         }
-        self.save(cx, copied, sources);
+        whole_copy::handle_copied(cx, &self.order, &copied, &mut sources);
+        let is_ordered = |(slice, _): &(SliceHashes, Source)| self.order.slices.contains(&slice.index);
+        let (slices, sources): (Vec<_>, _) = copied.slices.iter().copied().zip(sources).filter(is_ordered).unzip();
+        if !slices.is_empty() {
+            self.save(cx, Copied { slices, ..copied }, sources);
+        }
     }
 
     fn len_of(&self, copied: &Copied, index: u32) -> u64 {
@@ -266,7 +284,6 @@ impl Saving {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::local::SliceHashes;
 
     /// Has one worker report these batches of the three slices that it was asked for. Returns the slices that are written,
     /// and those that the leader is told were not copied.

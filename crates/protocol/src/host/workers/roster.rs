@@ -6,6 +6,7 @@ use super::{SILENT, Worker};
 use crate::clock::ms;
 use crate::host::Host;
 use crate::host::learning::supply;
+use crate::host::persist::whole_copy::{self, WholeCopy};
 use crate::membership::Member;
 use crate::message::{Exempt, Rest, Roster};
 use crate::{Serial, Step, WorkerId};
@@ -102,7 +103,7 @@ impl Host {
         self.gathering = (!candidates.is_empty()).then(|| self.gathering.unwrap_or(cx.now));
         let gathering = coming > 0 && self.gathering.is_some_and(|since| cx.since(since) < GATHERING);
         let is_held = self.changed_state_at.is_some_and(|at| cx.since(at) < CHANGED_STATE_HOLD);
-        if gathering || is_held || self.keeps_out() {
+        if gathering || is_held || self.keeps_out() || whole_copy::lacked_step(cx).is_some() {
             candidates.clear();
         }
         let is_near = |worker: &Worker| {
@@ -146,6 +147,7 @@ impl Host {
             flushing,
             has_state_in_doubt: self.workers.values().any(Worker::is_in_doubt),
             old_state: old_state.cloned(),
+            whole_copy: cx.whole_copy.as_ref().and_then(WholeCopy::id),
             reserve: cx.kept_reserve.as_ref().map(|kept| kept.reserve.clone()),
             is_resuming: learners().any(|(_, worker)| worker.missed_end.resumes()),
             finished_by: self.finished_by,

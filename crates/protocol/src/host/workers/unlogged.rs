@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use super::Worker;
 use crate::clock::ms;
+use crate::host::persist::whole_copy;
 use crate::host::{Context, Host};
 use crate::{AttemptId, Step};
 
@@ -50,6 +51,17 @@ impl Host {
 
     /// The attempts of the uncommitted steps that it can get saved.
     pub(in crate::host) fn held_attempts(&self) -> Vec<AttemptId> {
+        let mut attempts = self.attempts_in_memory_or_state();
+        if let Some(overtaken) = whole_copy::lacked_step(&self.cx) {
+            let earlier = Vec::from_iter(
+                (self.cx.committed.step.0..overtaken.0).filter_map(|before| self.cx.job.step(Step(before + 1))),
+            );
+            attempts.retain(|attempt| earlier.iter().any(|step| step.attempt == *attempt));
+        }
+        attempts
+    }
+
+    fn attempts_in_memory_or_state(&self) -> Vec<AttemptId> {
         let (job, committed) = (&self.cx.job, self.cx.committed.step);
         let in_memory = self.supply.held(committed);
         let Some(newest) = job.newest_unlogged() else { return in_memory.collect() };
@@ -73,7 +85,7 @@ impl Host {
     /// The attempt of the last of those steps that it has with all before it.
     pub(in crate::host) fn newest_held_attempt(&self) -> Option<AttemptId> {
         let (job, committed) = (&self.cx.job, self.cx.committed.step);
-        if !job.has_unlogged_steps() {
+        if !job.has_unlogged_steps() && whole_copy::lacked_step(&self.cx).is_none() {
             return self.supply.newest_held(committed);
         }
         let attempts = (committed.0..).map_while(|before| Some(job.step(Step(before + 1))?.attempt));

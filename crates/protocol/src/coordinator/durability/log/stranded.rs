@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::segments::SegmentWriter;
 use crate::clock::ms;
-use crate::coordinator::durability::MEMBER_SILENT;
+use crate::coordinator::durability::{MEMBER_SILENT, kept};
 use crate::coordinator::shared::fleet::{Peer, REDIAL};
 use crate::coordinator::shared::members::has_able_successor;
 use crate::coordinator::{Context, Restart};
@@ -64,6 +64,13 @@ impl StrandedSteps {
                 segments.first_stranded(is_held_back, |host| cx.fleet.is_heard(cx.now, *host)),
             ),
         };
+        // The steps after an overtaken one can be committed only with a whole copy of it, even if they are saved.
+        let has_whole_copy = |host: &HostId| {
+            let has_roster = cx.fleet.get(*host).is_some_and(|peer| peer.roster.is_some());
+            is_there(host) && (!has_roster || kept::may_overtake(cx, *host))
+        };
+        let stranded =
+            stranded.or_else(|| cx.job.overtaken().and_then(|_| segments.first_stranded(true, has_whole_copy)));
         let has_others = cx.fleet.awake(cx.now).any(|(_, roster)| !roster.alive.is_empty());
         self.unreachable_since =
             (has_others && unreachable.is_some()).then(|| self.unreachable_since.unwrap_or(cx.now));

@@ -2,8 +2,9 @@
 //!
 //! `sources` chooses the workers, `taking` sees one snapshot through, and `slices` keeps track of its slices.
 //! Whether it counts is decided in [`self::proof`]. `recopying` says when the last one is copied again in its place,
-//! and `resuming` when one goes on from the last try.
+//! `resuming` when one goes on from the last try, and `overtaking` whether steps wait for that of a kept step.
 
+mod overtaking;
 pub mod proof;
 mod recopying;
 mod resuming;
@@ -23,8 +24,8 @@ use self::taking::{Failure, NewestResult, Taking};
 use super::piece_map::{Counting, lacks_a_piece};
 use super::replication::copies::Protection;
 use super::replication::lone_disk;
+use super::retention;
 use super::retention::disk_room;
-use super::{kept, retention};
 use crate::audit::{Finding, time_to_hash};
 use crate::clock::ms;
 use crate::commit::NewSnapshot;
@@ -103,7 +104,11 @@ pub struct Snapshots {
     pub missing: Option<(String, Time)>,
     /// The step of the last snapshot that was saved after such a report.
     saved_for_learner: Option<Step>,
-    /// The last kept step whose snapshot the next step has had to wait for, and since when.
+    /// How long the last one took, unless the try before it had been given up.
+    first_try_took: Option<Duration>,
+    /// The hosts that were waiting to join when a kept step was last overtaken.
+    kept_out: BTreeSet<HostId>,
+    /// The last step after which the next has had to wait for a kept step's snapshot, and since when.
     awaited_kept: Option<(Step, Time)>,
 }
 
@@ -264,38 +269,6 @@ impl Snapshots {
         }
     }
 
-    /// Called in place of [`Self::consider`] for a step that is to be kept. It doesn't wait for an older snapshot to end.
-    pub fn order_kept(&mut self, cx: &mut Context) {
-        let comparison = if self.has_ended_flushes { Comparison::Whole } else { Comparison::of(cx) };
-        if let Some(sources) = Sources::choose(cx, comparison) {
-            self.begin(cx, sources);
-        }
-    }
-
-    /// Returns whether the next step must wait for the snapshot of a kept step. If so, this sees to that.
-    pub fn await_kept(&mut self, cx: &mut Context) -> bool {
-        if !kept::is_owed(cx) {
-            return false;
-        }
-        self.awaited_kept.take_if(|(step, _)| *step != cx.job.agreed);
-        self.awaited_kept.get_or_insert((cx.job.agreed, cx.now));
-        if cx.job.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step < cx.job.agreed) {
-            self.order_from_members(cx);
-        }
-        true
-    }
-
-    /// The kept step whose snapshot the next step waits for.
-    pub fn awaited_for_keeping(&self, cx: &Context) -> Option<Step> {
-        self.wait_for_keeping(cx).map(|_| cx.job.agreed)
-    }
-
-    /// How long the next step has waited for that, if it does.
-    pub fn wait_for_keeping(&self, cx: &Context) -> Option<Duration> {
-        let (step, since) = self.awaited_kept?;
-        (step == cx.job.agreed && kept::is_owed(cx)).then(|| cx.since(since))
-    }
-
     /// Called when the membership changes between steps. If every member is new, they save the snapshot that their
     /// predecessors could not, before their own loops get the state. The hosts with the older data may be leaving.
     pub fn order_from_successors(&mut self, cx: &mut Context) {
@@ -323,7 +296,7 @@ impl Snapshots {
     /// Orders a snapshot of the newest step, unless one is being taken or has just failed.
     pub fn order_from_members(&mut self, cx: &mut Context) {
         // After a failure or a learner's report, the copies that are left may be unreadable.
-        if !self.is_taking() && self.failures == 0 && self.missing.is_none() {
+        if !self.is_taking() && self.failures == 0 && self.missing.is_none() && cx.job.overtaken().is_none() {
             self.recopying = recopying::remains(cx);
         }
         self.order(cx, if self.must_find_drift { Comparison::Whole } else { Comparison::of(cx) });
@@ -374,13 +347,16 @@ impl Snapshots {
         }
     }
 
-    /// Begins a snapshot in place of any other.
+    /// Begins a snapshot in place of any other, unless it would leave an overtaken step unsaved.
     fn begin(&mut self, cx: &mut Context, sources: Sources) {
+        if cx.job.overtaken().is_some_and(|step| step != sources.step) {
+            return;
+        }
         self.cancel(cx);
         // A loop that has no step to compute gains nothing by going on.
         let hold = self.holds_loop || sources.comparison == Comparison::Whole;
         (self.began, self.room_for_log) = (cx.now, self.present_room(cx));
-        let earlier = self.interrupted.take().filter(|it| it.is_resumable(cx) && it.manifest.step == sources.step);
+        let earlier = self.interrupted.take().filter(|it| it.is_resumable(cx) && it.suits(&sources));
         self.taking = Some(Taking::begin(cx, sources, self.state_bytes, hold, earlier));
         (self.was_unprovable, self.must_find_drift) = (false, false);
     }
@@ -546,6 +522,9 @@ impl Snapshots {
             return;
         }
         let recorded = cx.job.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
+        if self.taking_id() == cx.job.commit.snapshot_id() {
+            self.first_try_took = (self.failures == 0).then(|| cx.since(self.began));
+        }
         // Another may have been ordered while the record was on its way. It is of use only if its step is later.
         if self.step() <= recorded {
             self.cancel(cx);

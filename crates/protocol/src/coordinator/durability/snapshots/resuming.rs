@@ -10,6 +10,7 @@
 //! | has saved none | is also paced, since puts that share a thin line may all outlast their writers |
 
 use super::slices::Slices;
+use super::sources::Sources;
 use crate::coordinator::Context;
 use crate::coordinator::durability::kept;
 use crate::message::Sink;
@@ -29,6 +30,13 @@ pub struct Interrupted {
 
 impl Interrupted {
     pub fn is_resumable(&self, cx: &Context) -> bool {
-        cx.sink() == Sink::Store && self.manifest.attempt == cx.job.last_agreed && kept::is_owed(cx)
+        let Manifest { step, attempt, .. } = self.manifest;
+        let is_newest = attempt == cx.job.last_agreed && kept::is_owed(cx);
+        cx.sink() == Sink::Store && (is_newest || cx.job.overtaken() == Some(step))
+    }
+
+    /// Whether a try from these sources can use its slices.
+    pub fn suits(&self, sources: &Sources) -> bool {
+        self.manifest.step == sources.step && sources.slice_count().is_none_or(|count| count == self.slices.count())
     }
 }

@@ -14,7 +14,7 @@ use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::shared::fleet::{Peer, StoreAccess};
 use crate::cursor::Beginning;
 use crate::membership::HostInfo;
-use crate::message::{Rest, Sink};
+use crate::message::{Rest, Sink, WholeCopyOrder};
 use crate::reserve::AppliedStep;
 use crate::{HostId, Serial, Step, WorkerId};
 
@@ -35,6 +35,7 @@ pub struct Sources {
     pub comparison: Comparison,
     /// What a host knows of the step, if it is before the job's snapshot or the job has none.
     pub old_state: Option<AppliedStep>,
+    pub whole_copy: Option<WholeCopyOrder>,
 }
 
 impl Sources {
@@ -45,7 +46,40 @@ impl Sources {
             return Self::of_waiting_workers(cx);
         }
         let step = lone_disk::step_of_waiting_members(cx).unwrap_or(cx.job.agreed);
-        Some(Self { step, copiers, hashers: hashers(cx, step, comparison), comparison, old_state: None })
+        Some(Self {
+            step,
+            copiers,
+            hashers: hashers(cx, step, comparison),
+            comparison,
+            old_state: None,
+            whole_copy: None,
+        })
+    }
+
+    /// The hosts that have a whole copy of this overtaken step and can save, or else workers that have stopped at it.
+    pub fn of_overtaken(cx: &Context, step: Step) -> Option<Self> {
+        let able = cx.fleet.awake(cx.now).filter(|(peer, _)| peer.can_write(cx.sink()) && !is_gone(cx, peer.info().id));
+        let mut copies = Vec::from_iter(able.filter_map(|(peer, roster)| Some((peer.info(), roster.whole_copy?))));
+        copies.retain(|(_, copy)| copy.is_result_of(&cx.job, step));
+        let Some(&(_, id)) = copies.first() else { return Self::of_newest_waiting(cx, |it| *it == step) };
+        let holders = copies.into_iter().filter(|(_, copy)| *copy == id);
+        Some(Self {
+            step,
+            copiers: holders.map(|(host, _)| (host.clone(), Vec::new())).collect(),
+            // The next step has the hash of the result.
+            hashers: BTreeMap::new(),
+            comparison: Comparison::Shares,
+            old_state: None,
+            whole_copy: Some(WholeCopyOrder::Save(id)),
+        })
+    }
+
+    /// How many slices the state is cut in, if that has been done.
+    pub fn slice_count(&self) -> Option<u32> {
+        match self.whole_copy? {
+            WholeCopyOrder::Make => None,
+            WholeCopyOrder::Save(id) => Some(id.count),
+        }
     }
 
     /// Has newcomers copy beside the veterans, of which few may be left.
@@ -63,7 +97,14 @@ impl Sources {
         }
         copiers.retain(|(_, serials)| !serials.is_empty());
         let hashers = leavers.iter().map(|worker| (*worker, Duty::Whole)).collect();
-        let sources = Self { step: cx.job.agreed, copiers, hashers, comparison: Comparison::Whole, old_state: None };
+        let sources = Self {
+            step: cx.job.agreed,
+            copiers,
+            hashers,
+            comparison: Comparison::Whole,
+            old_state: None,
+            whole_copy: None,
+        };
         (!sources.copiers.is_empty()).then_some(sources)
     }
 
@@ -84,6 +125,7 @@ impl Sources {
             hashers: [(WorkerId { host: peer.info().id, serial }, Duty::Whole)].into(),
             comparison: Comparison::Whole,
             old_state: Some(AppliedStep { step, attempt: cx.job.last_agreed, cursor, hash: None }),
+            whole_copy: None,
         };
         Some((sources, bytes))
     }
@@ -123,7 +165,7 @@ impl Sources {
             return None;
         }
         let (comparison, old_state) = (Comparison::Whole, old_state(cx, step).cloned());
-        Some(Self { step, copiers, hashers: hashers(cx, step, comparison), comparison, old_state })
+        Some(Self { step, copiers, hashers: hashers(cx, step, comparison), comparison, old_state, whole_copy: None })
     }
 }
 

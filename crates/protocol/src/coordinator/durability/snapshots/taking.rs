@@ -16,7 +16,7 @@ use crate::clock::ms;
 use crate::coordinator::durability::replication::placement::Ring;
 use crate::coordinator::shared::members::is_leaving;
 use crate::coordinator::{Context, StoreRequest};
-use crate::message::{Order, Sink, SnapshotReport, ToHost};
+use crate::message::{Order, Sink, SnapshotReport, ToHost, WholeCopyOrder};
 use crate::piece::{ObjectName, PIECE_HEADER_BYTES, Replicas};
 use crate::saved::{MOST_PARTS, Manifest, slice_count, slice_range};
 use crate::transfer::{STALL, is_straggler};
@@ -109,7 +109,8 @@ impl Taking {
         hold: bool,
         earlier: Option<Interrupted>,
     ) -> Self {
-        let Sources { step, copiers, hashers, comparison, old_state } = sources;
+        let given_count = sources.slice_count();
+        let Sources { step, copiers, hashers, comparison, old_state, whole_copy } = sources;
         let (random, required) = (cx.random(), cx.sink());
         let mut ring = Ring::new(copiers.iter().map(|(host, _)| host), random);
         let is_paced = earlier.as_ref().is_some_and(|it| it.slices.calls_for_pacing());
@@ -118,7 +119,8 @@ impl Taking {
             Some(earlier) => (earlier.manifest.id, earlier.slices.count(), earlier.revision + 1),
             None => {
                 let shares = (ring.len() as u64).max(if is_paced { PACED_SLICES } else { 1 });
-                (Manifest::new_id(cx.job.commit.id.generation, random), slice_count(state_bytes, shares), 0)
+                let count = given_count.unwrap_or_else(|| slice_count(state_bytes, shares));
+                (Manifest::new_id(cx.job.commit.id.generation, random), count, 0)
             }
         };
         // A slice that is bound for a store needs a second holder, or the loss of its writer would cost the snapshot.
@@ -133,7 +135,8 @@ impl Taking {
         }
 
         let owner = cx.job.commit.owner();
-        let blank = Order { owner, snapshot: id, step, revision, count, hold, required, ..Order::default() };
+        let blank =
+            Order { owner, snapshot: id, step, revision, count, hold, required, whole_copy, ..Order::default() };
         let mut orders: BTreeMap<HostId, Order> = BTreeMap::new();
         for (host, from) in copiers {
             orders.insert(host.id, Order { slices: slices.awaited_from(host.id), from, ..blank.clone() });
@@ -197,6 +200,10 @@ impl Taking {
     /// Whether no worker has passed, and the loops of all may have had the state borrowed.
     pub fn may_all_have_borrowed(&self, finding: &Finding) -> bool {
         self.proof.may_all_have_borrowed(finding)
+    }
+
+    pub fn makes_whole_copies(&self) -> bool {
+        self.orders.values().next().is_some_and(|order| order.whole_copy == Some(WholeCopyOrder::Make))
     }
 
     pub fn is_being_written_by(&self, host: HostId) -> bool {
@@ -485,6 +492,7 @@ mod tests {
             hashers: BTreeMap::new(),
             comparison: Comparison::Whole,
             old_state: None,
+            whole_copy: None,
         };
         let second = Taking::begin(&mut cx, sources, 1, true, None).manifest;
         assert_eq!((second.attempt, second.cursor), (attempt, cursor));
