@@ -19,7 +19,7 @@ groups:
         annotations:
           summary: "A committed step can't be rebuilt. See docs/recovery.md."
       - alert: InstepIsStalled
-        expr: (max by (job) (instep_since_commit_seconds) > 300
+        expr: (max by (job) (instep_since_commit_seconds - instep_save_interval_seconds) > 300
           or max by (job) (max_over_time(instep_agreed_step[2m])) == max by (job) (max_over_time(instep_agreed_step[2m] offset 5m)))
           and max by (job) (instep_finished) == 0 unless max by (job) (instep_stopped) == 1
         for: 1m
@@ -33,7 +33,8 @@ groups:
         annotations:
           summary: "A new leader can't find out where the job stands. `instep status` says why."
       - alert: InstepCommitsLag
-        expr: max by (job) (max_over_time(instep_commit_lag_seconds[1m])) > 90
+        expr: max by (job) (max_over_time(instep_commit_lag_seconds[1m]))
+          - max by (job) (max_over_time(instep_save_interval_seconds[1m])) > 90
         for: 3m
         labels: {severity: warning}
         annotations:

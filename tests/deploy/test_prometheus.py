@@ -36,6 +36,8 @@ HEALTHY["agreed_step"] = "0+100x40"
         ({"since_commit_seconds": "0+60x40"}, "IsStalled"),
         ({"recovering": "1x40"}, "RecoveryIsStuck"),
         ({"commit_lag_seconds": "0+60x40"}, "CommitsLag"),
+        ({"save_interval_seconds": "600x40", "commit_lag_seconds": "660x40", "since_commit_seconds": "660x40"}, None),
+        ({"save_interval_seconds": "600x40", "commit_lag_seconds": "700x40"}, "CommitsLag"),
         ({"stored": "0x40"}, "StoreIsIncomplete"),
         ({"failed_snapshots": "0+1x40"}, "SnapshotsFail"),
         ({"drifted_workers_total": "0x30 1x10"}, "StateHasDrifted"),

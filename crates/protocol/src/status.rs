@@ -38,6 +38,8 @@ pub struct Status {
     pub since_step_ms: u64,
     /// For how long the oldest agreed step has waited to be committed.
     pub commit_lag_ms: u64,
+    /// How long steps are meant to wait for their commit under `--save-every`. Otherwise 0.
+    pub save_interval_ms: u64,
     pub waiting_for: Option<String>,
     /// The same as a type, for the simulator. It is not shown, so its cases can change.
     #[serde(skip)]

@@ -66,6 +66,7 @@ pub fn render(status: &Status, figures: Option<&Figures>, totals: &Totals, scala
         let failing = status.hosts.iter().filter(|host| host.disk_failing).count();
         gauge("since_commit_seconds", "Since the last commit", status.since_commit_ms as f64 / 1e3);
         gauge("commit_lag_seconds", "The age of the oldest step that is not saved", status.commit_lag_ms as f64 / 1e3);
+        gauge("save_interval_seconds", "--save-every, or 0 with a log", status.save_interval_ms as f64 / 1e3);
         gauge(
             "commit_lag_steps",
             "Agreed steps that are not saved",

@@ -93,6 +93,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         removals_by_cause: view.removals.by_cause.clone(),
         scalars: leader.iter().flat_map(|leader| leader.timing.scalars.iter().cloned()).collect(),
         commit_lag_ms: age_ms(cx.ages.commit_lag()),
+        save_interval_ms: cx.save_interval().unwrap_or_default().as_millis() as u64,
         network: NetworkCounts::default(),
         steps: leader.iter().flat_map(|leader| leader.timing.steps.iter().cloned()).collect(),
     }
