@@ -93,6 +93,8 @@ def report_pace(run: Run, host: str, calm: range) -> None:
     step, compute, apply = statistics.median(seconds[step] for step in calm), median("computed"), median("applied")
     ratio = step / (compute + apply)
     run.say(f"a calm step takes {step:.2f} s: {ratio:.2f} times compute ({compute:.2f} s) and apply ({apply:.2f} s)")
+    mean = statistics.mean(seconds[step] for step in calm)
+    run.say(f"the mean of those steps is {mean:.2f} s: {mean / (compute + apply):.2f} times")
 
 
 def check_budgets(run: Run) -> None:

@@ -4,6 +4,7 @@
 
 Both copy 400 tensors in, and give every worker their mean. Only instep encrypts and saves. Both ends of every tensor
 are checked in every step. `core_s` is for each GB of one step and for one host: of all its processes, and of its agent.
+`warm_up_ms` is a step before the timed ones, while the buffers get their pages. A virtual machine may be slow to supply those.
 """
 
 import argparse
@@ -26,7 +27,6 @@ from numpy.typing import NDArray
 import instep
 from large_steps import fleet
 
-WARM_UP = 5
 TENSORS = 400
 DTYPES = {"f32": np.dtype(np.float32), "bf16": np.dtype(ml_dtypes.bfloat16)}
 BUCKET_BYTES = 25 << 20
@@ -64,7 +64,7 @@ def instep_worker(args: argparse.Namespace, ends: list[float]) -> None:
         gradients.check(update.step, [update[name] for name in names])
 
     with instep.join(state, apply, batch=1, local=[gradients], round_partial_sums=args.round_partial_sums) as job:
-        for step in job.steps(until=WARM_UP + args.steps + 1):
+        for step in job.steps(until=args.warm_up + args.steps + 1):
             gradients.begin(step.number)
             for name, tensor in zip(names, gradients.tensors, strict=True):
                 step.submit(name, tensor)
@@ -83,7 +83,7 @@ def gloo_worker(args: argparse.Namespace, ends: list[float]) -> None:
     dtype = {"f32": torch.float32, "bf16": torch.bfloat16}[args.dtype]
     own, flat = (torch.from_numpy(it.view(np.uint8)).view(dtype) for it in (gradients.flat, results))
     buckets = [torch.split(it, BUCKET_BYTES // results.itemsize) for it in (own, flat)]
-    for step in range(1, WARM_UP + args.steps + 2):
+    for step in range(1, args.warm_up + args.steps + 2):
         gradients.begin(step)
         # DDP's copy into a bucket divides too.
         sums = [dist.all_reduce(torch.div(a, world, out=b), async_op=True) for a, b in zip(*buckets, strict=True)]
@@ -119,12 +119,13 @@ def measure(args: argparse.Namespace, runtime: str) -> dict[str, float]:
             parents = [stack.enter_context(fleet.started(program, RANK=it, GLOO_SOCKET_IFNAME="lo")) for it in ranks]
         times, *used = watch(parents).T
         ends = np.max([json.loads(path.read_text()) for path in folder.glob("*.json")], axis=0)
-    span, gigabytes = ends[[WARM_UP - 1, -2]], args.steps * (args.mib << 20) / 1e9
+    span, gigabytes = ends[[args.warm_up - 1, -2]], args.steps * (args.mib << 20) / 1e9
     everyone, agents = (float(np.ptp(np.interp(span, times, it))) / gigabytes / args.hosts for it in used)
     figures = {
         "ms": float(np.ptp(span)) / args.steps * 1e3,
         "GB/s": gigabytes / float(np.ptp(span)),
         "core_s": everyone,
+        "warm_up_ms": float(ends[args.warm_up - 1] - ends[0]) / (args.warm_up - 1) * 1e3,
     }
     return figures | ({"agent_core_s": agents} if runtime == "instep" else {})
 
@@ -138,6 +139,7 @@ def main() -> None:
     parser.add_argument("--round-partial-sums", action="store_true")
     parser.add_argument("--state-ratio", type=int, default=0, help="instep's state, as a multiple of the gradients")
     parser.add_argument("--steps", type=int, default=12, help="that are timed")
+    parser.add_argument("--warm-up", type=int, default=25, help="steps before those, 2 at least")
     parser.add_argument("--turns", type=int, default=3)
     parser.add_argument("--runtimes", default="instep,gloo")
     parser.add_argument("--flags", default="", help="for the coordinator")
