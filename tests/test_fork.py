@@ -19,7 +19,7 @@ from harness.store_proxy import StoreProxy
 BATCH = 6
 
 
-def train(until=None, samples=None, ballast=0, compute_s=0.0, **options):
+def train(until=None, samples=None, ballast=0, compute_s=0.0, commit_at=None, **options):
     """The state depends on every sample and on the order of the steps, but not on who computes them."""
     state = {"w": np.zeros(3, np.int64), "ballast": np.arange(ballast // 8)}
 
@@ -35,7 +35,7 @@ def train(until=None, samples=None, ballast=0, compute_s=0.0, **options):
         for step in job.steps(until=until):
             time.sleep(compute_s)
             step.submit("w", sum_of(step.samples), op="sum")
-            step.advance()
+            (step.commit if step.number == commit_at else step.advance)()
         log("ended", step=job.applied, w=state["w"].tolist())
 
 

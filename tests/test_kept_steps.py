@@ -17,7 +17,8 @@ def test_steps_wait_while_a_kept_step_is_unsaved_and_it_outlasts_its_leader_and_
 
         proxy.fault = lambda method, path: (503, "SlowDown") if method == "PUT" and is_slice_of_step_50(path) else None
         coordinator = cluster.coordinator(store=url, keep_every=50, patience=30, min_workers=3)
-        hosts = [cluster.host(train, args={"compute_s": 0.02, "ballast": 4 << 20}) for _ in range(4)]
+        # A step that ends with `commit` never overtakes a kept one.
+        hosts = [cluster.host(train, args={"compute_s": 0.02, "ballast": 4 << 20, "commit_at": 51}) for _ in range(4)]
         status = cluster.wait_status(lambda status: "step 50" in (status["waiting_for"] or ""), "the wait for it")
         assert status["agreed"] == 50 and status["kept"] == []
         kill(coordinator, hosts[0])
