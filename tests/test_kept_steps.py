@@ -1,6 +1,7 @@
 """Kept steps that are slow to save, and kept steps that a move can't take along."""
 
 import shutil
+import time
 
 from chronicle import kill, restart
 from harness import wait_until
@@ -22,6 +23,30 @@ def test_steps_wait_while_a_kept_step_is_unsaved_and_it_outlasts_its_leader_and_
         status = cluster.wait_status(lambda status: "step 50" in (status["waiting_for"] or ""), "the wait for it")
         assert status["agreed"] == 50 and status["kept"] == []
         kill(coordinator, hosts[0])
+        proxy.fault = lambda *_: None
+        restart(coordinator)
+        status = cluster.wait_committed(101)
+        assert status["kept"][:2] == [50, 100] and status["missed"] == []
+        assert exported(cluster, "--store", url, "--step", 50)[2] == weights_after(range(50 * BATCH))
+
+
+def test_steps_go_on_beside_whole_copies_from_which_a_new_leader_has_the_kept_step_saved(cluster):
+    url = cluster.s3()
+    with StoreProxy(cluster) as proxy:
+
+        def delay_slices_and_refuse_those_of_step_50(method, path):
+            if method == "PUT" and dict(proxy.puts).get(path, 0) > 100_000:
+                time.sleep(2)
+                return (503, "SlowDown") if "-s50-" in path else None
+            return None
+
+        proxy.fault = delay_slices_and_refuse_those_of_step_50
+        coordinator = cluster.coordinator(store=url, keep_every=50, patience=30, min_workers=3)
+        for _ in range(3):
+            cluster.host(train, args={"compute_s": 0.02, "ballast": 4 << 20})
+        status = cluster.wait_status(lambda status: status["agreed"] >= 55, "steps after the kept one")
+        assert status["committed"] <= 50 and status["kept"] == []
+        kill(coordinator)
         proxy.fault = lambda *_: None
         restart(coordinator)
         status = cluster.wait_committed(101)
