@@ -309,7 +309,7 @@ mod tests {
 
     /// Whether a host with so much room keeps its snapshot, when the two others have saved the next one without it.
     fn keeps_older_snapshot(state_bytes: u64, step_bytes: u64, room: u64) -> bool {
-        let record = |id, disks: std::ops::Range<u64>| {
+        let record = |id, disks: std::ops::Range<u32>| {
             let replicas = vec![disks.map(|disk| HostId { disk, boot: 0 }).collect()];
             let snapshot = Manifest { id, bytes: state_bytes, replicas, ..Manifest::default() };
             Arc::new(CommitRecord { snapshot: Some(snapshot.into()), ..CommitRecord::default() })
