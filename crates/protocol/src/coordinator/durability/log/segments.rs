@@ -12,6 +12,7 @@ use crate::clock::ms;
 use crate::coordinator::durability::replication::copies;
 use crate::coordinator::durability::replication::disk_copies::DiskCopies;
 use crate::coordinator::durability::replication::placement::Ring;
+use crate::coordinator::durability::store::put_rate::most_writers;
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::format::Format;
@@ -25,10 +26,6 @@ use crate::{AttemptId, HostId, Step, Time};
 const PART_BYTES: std::ops::RangeInclusive<u64> = (1 << 20)..=(64 << 20);
 /// One connection to a bucket carries about 85 MB/s, so a large segment needs many puts at a time.
 const LARGEST_PUT: u64 = 16 << 20;
-/// S3 takes 3,500 puts and deletions a second under a prefix that it has not split yet. Each part is one of each, and
-/// snapshots need their share. So a segment is spread no more widely than this allows, or than over [`FEW_PARTS`].
-const PUTS_PER_SECOND: u64 = 800;
-const FEW_PARTS: u64 = 16;
 /// With a store, the hosts' disks keep so many copies of a part, to repair the store from. See journal/passes.md.
 const CACHED_COPIES: u32 = 1;
 /// A write is late after this long, and a millisecond for every so many bytes.
@@ -506,11 +503,6 @@ impl Writing {
         let Some(since) = writes.iter().map(|write| write.since).max() else { return 1 };
         writes.len() + usize::from(watch.wants_another_writer(cx.now, puts, writes.len() as u32, since))
     }
-}
-
-/// How many hosts may share a segment that begins so long after the last, unless its size calls for more.
-fn most_writers(since_last: Duration) -> u64 {
-    ((since_last.as_secs_f64() * PUTS_PER_SECOND as f64) as u64).max(FEW_PARTS)
 }
 
 fn shun(cx: &mut Context, host: HostId) {

@@ -355,9 +355,10 @@ impl Snapshots {
         self.cancel(cx);
         // A loop that has no step to compute gains nothing by going on.
         let hold = self.holds_loop || sources.comparison == Comparison::Whole;
+        let since_last = cx.since(self.began);
         (self.began, self.room_for_log) = (cx.now, self.present_room(cx));
         let earlier = self.interrupted.take().filter(|it| it.is_resumable(cx) && it.suits(&sources));
-        self.taking = Some(Taking::begin(cx, sources, self.state_bytes, hold, earlier));
+        self.taking = Some(Taking::begin(cx, sources, self.state_bytes, hold, since_last, earlier));
         (self.was_unprovable, self.must_find_drift) = (false, false);
     }
 

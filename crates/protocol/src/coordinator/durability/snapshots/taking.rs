@@ -14,6 +14,7 @@ use super::sources::{Sources, is_gone};
 use crate::audit::Finding;
 use crate::clock::ms;
 use crate::coordinator::durability::replication::placement::Ring;
+use crate::coordinator::durability::store::put_rate::most_writers;
 use crate::coordinator::shared::members::is_leaving;
 use crate::coordinator::{Context, StoreRequest};
 use crate::message::{Order, Sink, SnapshotReport, ToHost, WholeCopyOrder};
@@ -102,11 +103,13 @@ pub struct WriteFailure {
 
 impl Taking {
     /// Sends the orders. With `hold`, the user's loop waits until the slices are copied.
+    /// The last snapshot began `since_last` ago.
     pub fn begin(
         cx: &mut Context,
         sources: Sources,
         state_bytes: u64,
         hold: bool,
+        since_last: Duration,
         earlier: Option<Interrupted>,
     ) -> Self {
         let given_count = sources.slice_count();
@@ -118,7 +121,8 @@ impl Taking {
         let (id, count, revision) = match &earlier {
             Some(earlier) => (earlier.manifest.id, earlier.slices.count(), earlier.revision + 1),
             None => {
-                let shares = (ring.len() as u64).max(if is_paced { PACED_SLICES } else { 1 });
+                let most = if required == Sink::Store { most_writers(since_last) } else { u64::MAX };
+                let shares = (ring.len() as u64).min(most).max(if is_paced { PACED_SLICES } else { 1 });
                 let count = given_count.unwrap_or_else(|| slice_count(state_bytes, shares));
                 (Manifest::new_id(cx.job.commit.id.generation, random), count, 0)
             }
@@ -479,6 +483,27 @@ mod tests {
     use crate::membership::HostInfo;
 
     #[test]
+    fn snapshots_in_quick_succession_are_spread_over_fewer_of_512_hosts() {
+        let slices = |state_bytes, since_last| {
+            let mut cx = Coordinator::new(Config { store: Some("s3://bucket".into()), ..Config::default() }).cx;
+            Arc::make_mut(&mut cx.job.commit).store.clone_from(&cx.config.store);
+            let host = |disk| (HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() }, vec![1]);
+            let sources = Sources {
+                step: Step(0),
+                copiers: (0..512).map(host).collect(),
+                hashers: BTreeMap::new(),
+                comparison: Comparison::Shares,
+                old_state: None,
+                whole_copy: None,
+            };
+            Taking::begin(&mut cx, sources, state_bytes, false, since_last, None).slices.count()
+        };
+        assert_eq!(slices(1_600 << 20, ms(4_000)), 512);
+        assert_eq!(slices(1_600 << 20, ms(200)), 160);
+        assert_eq!(slices(16 << 30, ms(200)), 1_024);
+    }
+
+    #[test]
     fn a_second_snapshot_of_a_step_that_has_left_the_log_has_that_steps_cursor_and_not_the_newest() {
         let mut cx = Coordinator::new(Config::default()).cx;
         let (attempt, cursor) = (AttemptId { index: 4, hash: 4 }, Cursor { next: 40, ..Cursor::default() });
@@ -494,7 +519,7 @@ mod tests {
             old_state: None,
             whole_copy: None,
         };
-        let second = Taking::begin(&mut cx, sources, 1, true, None).manifest;
+        let second = Taking::begin(&mut cx, sources, 1, true, Duration::ZERO, None).manifest;
         assert_eq!((second.attempt, second.cursor), (attempt, cursor));
     }
 }

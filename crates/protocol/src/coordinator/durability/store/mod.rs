@@ -5,6 +5,7 @@ pub mod checks;
 pub mod copy;
 mod first_lookup;
 pub mod gathering;
+pub mod put_rate;
 pub mod read_back;
 pub mod restoring;
 pub mod scan;
