@@ -1,5 +1,6 @@
 //! The least that keeps a host's machine going: workers that answer at once, and a disk that never fails.
 
+use std::collections::BTreeMap;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
