@@ -28,6 +28,7 @@ A fleet without a store always waits. The window is unchanged, so with a log, st
 ## What failed
 - **Joiners never got in** when each kept step was overtaken right after the last was saved: 8 of the first 600 seeds of `--always overtaking` hung. Now a host that one overtaking has kept out makes the next kept step wait, until it has joined.
 - **The first definition took the first wanted step from the committed one on.** That was the last kept step itself when snapshots commit, so the overtaken one went unseen. We found it by reading, after a script had failed for another reason.
+- **A segment of the log could span the kept step,** and so held back the receipts of steps before it. A test of `instep export --step` showed that. The kept step now ends its segment.
 
 ## Figures
 In the simulator, with a snapshot of 3 s, steps of 0.3 s and every 20th step kept, 100 steps take less than 3% longer than without keeping, with the log, by snapshot and under `--save-every`.

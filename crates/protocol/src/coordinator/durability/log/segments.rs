@@ -340,9 +340,12 @@ impl SegmentWriter {
         let mut holders = unsaved.peek()?.holders.clone();
         holders.retain(|host| cx.fleet.is_heard(cx.now, *host));
         let (enough, mut steps) = (holders.len().div_ceil(2).max(1), Vec::new());
+        // An overtaken step and those before it are committed without its snapshot, so it ends a segment.
+        let first_held_back = cx.job.overtaken().map(Step::next);
         while let Some(next) = unsaved.next_if(|next| {
             // A step that is not agreed may be waiting for the commit of those before it, so it is saved alone.
-            let may_join = steps.is_empty() || (next.step.step <= cx.job.agreed && next.step.bytes() <= room);
+            let fits = next.step.step <= cx.job.agreed && next.step.bytes() <= room;
+            let may_join = steps.is_empty() || (fits && Some(next.step.step) != first_held_back);
             may_join && next.holders.intersection(&holders).count() >= enough
         }) {
             holders.retain(|host| next.holders.contains(host));
