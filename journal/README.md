@@ -46,6 +46,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [No worker drops what may be the only copy](keeping-the-only-copy.md)
 - [Keeping exactly every Nth step](kept-steps.md)
 - [Lanes: the all-reduce of large steps](lanes.md)
+- [Where a large step's time goes](large-step-profile.md)
 - [Steps of a gigabyte](large-steps.md)
 - [When a host with one of the last copies may exit](last-copies.md)
 - [The ledger: one round trip, and a member that goes silent](ledger.md)

@@ -39,7 +39,7 @@ A run timed 16 steps, or 60 of 16 MiB. "No log" is 169f3958 with `--save-every 6
 | 16 MiB; 4 of 1 | 4.8, 4.4, 4.2, 3.5 | 3.3, 4.2, 3.7, 2.6 | 2.1, 3.4, 2.7, 2.2 |
 
 **No regression shows.** The new build was quicker in 13 of 16 pairs, and its medians are 11 to 20% lower. But one build's runs differ by up to 1.8 times, which is more than that gain, and more than the loss in the first comparison.
-The cores waited at most 1.4 s for their host in a turn, so that is not the cause. We suppose that other tenants shared the memory's bandwidth. Four hosts were much slower than in the first comparison under both builds, while Gloo was not.
+The cores waited at most 1.4 s for their host in a turn, so that is not the cause. We suppose that other tenants shared the memory's bandwidth. Four hosts were much slower than in the first comparison under both builds, while Gloo was not. [A later profile](large-step-profile.md#why-runs-vary) found one cause.
 
 ## A lone member's tensors
 An owner made a wide copy of each narrow partial, and then summed the copies. Now one loop takes tensors, partials and lone members' tensors in any mixture. A lone member's term is multiplied twice, as it was in two passes, so no bit changes.
@@ -82,4 +82,4 @@ One copy of a snapshot failed. Scripts of the simulator then lost a whole job th
 A host may run 256 lanes, and gets a thread for uploads and downloads for each 16 cores. **Neither was timed,** since we had 32 cores.
 
 S3 takes 3,500 puts and deletions a second under one prefix until it splits that. 512 hosts each put a part of every segment, up to ten times a second. A segment is now spread over as many hosts as 800 puts a second allow, unless its parts would exceed 16 MiB.
-The real job then makes 950 puts a second for the log and 240 for snapshots, and as many deletions. That is arithmetic, and no bucket was used. Snapshots of a small state that are taken back to back on 512 hosts are not bounded in this way.
+The real job then makes 950 puts a second for the log and 240 for snapshots, and as many deletions. That is arithmetic, and no bucket was used. Snapshots of a small state that are taken back to back are bounded in the same way, or they would make 2,560 puts a second.
