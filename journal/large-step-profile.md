@@ -47,7 +47,7 @@ With 32 cores, 22 to 25 were busy, and a GB cost 3.1 core-seconds in place of 1.
 
 ## Why runs vary
 - **The first touch of a page costs 15 to 20 times as much as a later one** in these virtual machines, whose host supplies memory on demand. A process got huge pages at 0.6 and 0.8 GB/s, and at 9.5 to 14.6 if the machine had used them before.
-  The thread that gives the heap its pages was busy for the first 25 steps of a run, and the benchmark timed steps 6 to 21. It now warms up for 25 steps, and reports those apart. They took up to 1.35 times as long as the later ones.
+  The thread that gives the heap its pages was busy for the first 25 steps of a run, and the benchmark timed steps 6 to 21. It now warms up for 25 steps, and reports those apart. They took up to 1.4 times as long as the later ones.
 - **The machine's own speed drifts.** Even after 16 steps of warm-up, a row's runs below differ by up to 1.45 times. The processor time of a GB moves with them, and Gloo's steps by up to 1.27 times. We suppose other tenants, and can't show it from inside.
 
 ## What failed

@@ -4,7 +4,7 @@
 
 Both copy 400 tensors in, and give every worker their mean. Only instep encrypts and saves. Both ends of every tensor
 are checked in every step. `core_s` is for each GB of one step and for one host: of all its processes, and of its agent.
-`warm_up_ms` is a step before the timed ones, while the buffers get their pages. A virtual machine may be slow to supply those.
+`warm_up_ms` is a step before the timed ones, while the buffers get their pages, which is slow in some virtual machines.
 """
 
 import argparse
