@@ -176,6 +176,9 @@ impl Saving {
             sources.push(Source::Slice { serial, place, len, hash: slice.checksum });
             place = place.saturating_add(len);
         }
+        if self.order.whole_copy != Some(WholeCopyOrder::Make) {
+            return self.save(cx, copied, sources);
+        }
         whole_copy::handle_copied(cx, &self.order, &copied, &mut sources);
         let is_ordered = |(slice, _): &(SliceHashes, Source)| self.order.slices.contains(&slice.index);
         let (slices, sources): (Vec<_>, _) = copied.slices.iter().copied().zip(sources).filter(is_ordered).unzip();

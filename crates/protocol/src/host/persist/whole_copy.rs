@@ -33,9 +33,9 @@ impl WholeCopy {
     }
 }
 
-/// A worker has copied these slices, each to its source. If they are for a whole copy, this replaces the sources.
+/// A worker has copied these slices of a whole copy, each to its source. This replaces the sources.
 pub fn handle_copied(cx: &mut Context, order: &Order, copied: &Copied, sources: &mut [Source]) {
-    let Order { step, snapshot, count, whole_copy: Some(WholeCopyOrder::Make), .. } = *order else { return };
+    let Order { step, snapshot, count, .. } = *order;
     release_if(cx, |_, whole| whole.id.snapshot != snapshot);
     let whole = cx.whole_copy.get_or_insert_with(|| WholeCopy {
         id: WholeCopyId { step, snapshot, count, state_hash: 0 },
