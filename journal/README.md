@@ -43,6 +43,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Herds: many hosts that need the state at once](herds.md)
 - [Histories that no design can tell apart](indistinguishable-histories.md)
 - [Joiners from the members' memory](joiners-from-memory.md)
+- [Keeping a step on request](keep-on-request.md)
 - [No worker drops what may be the only copy](keeping-the-only-copy.md)
 - [Keeping exactly every Nth step](kept-steps.md)
 - [Lanes: the all-reduce of large steps](lanes.md)
@@ -74,6 +75,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Saying why a joiner was refused](refused-joiners.md)
 - [Restarting failed workers](restarts.md)
 - [Only progress holds data](retention.md)
+- [Rolling out a version of the program](rollouts.md)
 - [What decides the rounding of `apply`](rounding.md)
 - [How rounds are cut](rounds.md)
 - [The rules in detail](rules-in-detail.md)
@@ -90,6 +92,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Proving a snapshot, and saving one while hosts are lost](snapshot-proof.md)
 - [A standing plan of rounds](standing-plan.md)
 - [Checking a replay against a hash of the whole state](state-hash.md)
+- [Only a command lifts a stop](stop-and-resume.md)
 - [Changing the store](store-change.md)
 - [The store: its layout, conditional puts, and listings](store.md)
 - [Exporting in bounded memory](streaming-export.md)
@@ -99,6 +102,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The time of a takeover](takeover-time.md)
 - [How long the tests take](test-time.md)
 - [Tests that ask for no pace](tests-without-a-pace.md)
+- [The main job's last milliseconds](the-last-milliseconds.md)
 - [A host with a thin line](thin-lines.md)
 - [A thousand hosts](thousand-hosts.md)
 - [Token files in a bucket](token-files.md)
@@ -153,6 +157,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An independent test of lanes](runs/tested-lanes.md)
 - [The manual, followed by a new user](runs/tested-manual.md)
 - [An independent test of the migration from 759261fb](runs/tested-migration.md)
+- [An independent test of the work on speed, groups and `--save-every`](runs/tested-speed-work.md)
 - [Tries at breaking the fixes for wrong models](runs/tested-wrong-models.md)
 - [Runs of the checks up to 759261fb](runs/verification.md)
 

@@ -1,6 +1,7 @@
 //! `instep status` as one screen: why the job isn't moving first, then its pace, its hosts and its epochs.
 
 mod learners;
+mod versions;
 
 use std::collections::BTreeMap;
 
@@ -60,6 +61,9 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
         if status.data_lost { "MISSING" } else { "waiting for" },
         status.waiting_for.as_deref().unwrap_or(nothing).into(),
     );
+    if status.stopped {
+        row("hint", "to go on, run `instep resume`, and then start the hosts".into());
+    }
     if status.data_lost {
         row("hint", "bring it back, or run `instep recover`, which says what going on without it would lose".into());
     }
@@ -105,6 +109,9 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
     let most = status.max_workers.map(|most| format!(", at most {most}")).unwrap_or_default();
     let (members, learners) = (count(status.members.len(), "member"), count(status.learners.len(), "learner"));
     row("workers", format!("{members} (at least {}{most}) and {learners}", status.min_workers));
+    if let Some(text) = versions::summary(status) {
+        row("program", text);
+    }
     if let Some(text) = learners::summary(status) {
         row("catching up", text);
     }
@@ -192,6 +199,7 @@ fn activity(host: &HostStatus) -> String {
         .chain(disk)
         .chain(unreached)
         .chain(host.thin_line.map(|line| line.to_string()))
+        .chain(host.program_version.as_ref().map(|version| format!("version {version}")))
         .collect::<Vec<_>>()
         .join(", ")
 }

@@ -17,6 +17,11 @@ use super::JobState;
 use crate::Step;
 
 impl JobState {
+    /// Whether [`Self::overtaken`] would give the newest step once another follows it. It knows only those of the recorded policy.
+    pub fn may_overtake_newest(&self) -> bool {
+        self.commit.kept.policy.wants(self.agreed) && self.commit.kept.lacks(self.agreed)
+    }
+
     /// There is one at most.
     pub fn overtaken(&self) -> Option<Step> {
         let commit = &self.commit;

@@ -7,7 +7,7 @@ use instep_protocol::Step;
 use instep_protocol::coordinator::SaveMode;
 use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
-use instep_protocol::message::{Answer, DecisionKind};
+use instep_protocol::message::{Answer, Command, DecisionKind};
 use instep_sim::script::{Request, Route, Script, Setup, StoreId, ms, secs};
 
 const EVERY: u64 = 20;
@@ -198,6 +198,21 @@ fn a_joiner_is_admitted_once_it_is_kept() {
             assert!(is_kept(job));
         },
     );
+}
+
+#[test]
+fn a_step_that_an_operator_asks_for_meanwhile_or_afterwards_is_waited_for() {
+    for is_overtaken in [true, false] {
+        play_while_overtaken(identity, |job| {
+            if !is_overtaken {
+                expect_it_kept(job);
+            }
+            let Answer::Keeping(asked) = job.ask(Command::Keep(None)) else { panic!("it is not being kept") };
+            run_until_agreed(job, asked.0 + 1);
+            let kept = &job.ledger().commit.kept;
+            assert!(is_kept(job) && (kept.of_step(asked).is_some() || kept.policy.wants(asked)));
+        });
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! | case | the next step |
 //! | --- | --- |
+//! | only `instep keep` has asked for the step | waits |
 //! | there is no store, or it has lost something | waits |
 //! | the last snapshot took no longer than a step and a whole copy | waits, since that is quicker |
 //! | the last snapshot needed a second try | waits, since the snapshot may outlast all the present hosts |
@@ -44,7 +45,7 @@ impl Snapshots {
     fn does_overtaking_gain(&self, cx: &Context) -> bool {
         let (job, is_calm) = (&cx.job, self.failures == 0 && self.interrupted.is_none());
         let hidden = ms(job.typical_ms.into()) + time_to_hash(self.state_bytes);
-        let may_be_overtaken = job.commit.store.is_some() && job.commit.kept.lacks(job.agreed);
+        let may_be_overtaken = job.commit.store.is_some() && job.may_overtake_newest();
         may_be_overtaken && is_calm && self.first_try_took.is_some_and(|took| took > hidden)
     }
 
@@ -79,7 +80,7 @@ impl Snapshots {
         };
         let is_in_doubt = self.is_withheld || self.is_contested || taking.is_unconfirmed;
         taking.manifest.attempt == cx.job.last_agreed
-            && cx.job.commit.kept.lacks(cx.job.agreed)
+            && cx.job.may_overtake_newest()
             && !(is_in_doubt || cx.store_health.has_faults() || taking.write_failure.is_some())
             && cx.job.membership.hosts.iter().all(|crew| has_copy(crew.host.id))
     }
