@@ -18,7 +18,7 @@ Nothing new is saved: a step is overtaken if the recorded policy wants it, and i
 A whole copy is not free. Among 64 hosts each usually copies a twentieth of the state, and such a fleet's snapshot is quick. So the hosts make whole copies only if the last snapshot took longer than a step and a copy at 2 GB/s.
 A new leader has no such time yet, so its first kept step may wait. So does one after a snapshot that needed a second try: that is the sign of [hosts that don't outlive a snapshot](bugs/2502-preemptions-during-a-kept-step.md), and while the job waits, joiners can carry the state on.
 
-A fleet without a store always waits. The window is unchanged, so with a log, steps go on for 10 s or six large steps at most.
+A fleet without a store always waits, and so does a step that only `instep keep` has asked for. The window is unchanged, so with a log, steps go on for 10 s or six large steps at most.
 
 ## What it costs under faults
 - A host without a whole copy admits nobody until N is saved. Its workers stop at N, where they can save it themselves if no member's host can use the store.
@@ -33,3 +33,6 @@ A fleet without a store always waits. The window is unchanged, so with a log, st
 ## Figures
 In the simulator, with a snapshot of 3 s, steps of 0.3 s and every 20th step kept, 100 steps take less than 3% longer than without keeping, with the log, by snapshot and under `--save-every`.
 `crates/sim/tests/scripts/overtaken_steps.rs` has that, and the faults.
+
+After the fix for joiners, 3,300 seeds of `--always overtaking` passed: 1,200 plain, and 700 each with `save-every`, `snapshots,ending` and `frozen-states`. No step was timed on real processes.
+Of 700 seeds of `--always kept`, 10093 failed, as it does at 5bb1e376. It has no store, and is not traced: after an operator has accepted a loss, a slice is committed with two of three copies.

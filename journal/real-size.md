@@ -83,3 +83,12 @@ We predicted the full run from that, and its time from the run before. The machi
 
 What was tried against it: parallel deletion and the quicker copy, above, and dropping the puts of a snapshot that is given up. Commits by snapshot would need a window of six steps, which is about 150 GB for the whole job.
 Fewer snapshots would need a longer log, and the disk was already full.
+
+## With `--save-every`, at 2% of the size
+`--scale 0.02 --hosts 2 --workers 1 --compute-s 0.4` ran three times in each way, in turns, on eight cores of a busy machine with the store on a tmpfs. All six runs passed, within their budgets.
+**The full size has not been run again,** in either way. At this size the store is never the limit, so these runs say nothing about the disk's pace or the open faults above.
+
+| saving | the mean calm step, over compute and `apply` |
+| --- | --- |
+| the log | 1.63, 1.16, 1.29 |
+| `--save-every 20` | 1.15, 1.17, 1.17 |
