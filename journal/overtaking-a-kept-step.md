@@ -34,5 +34,5 @@ A fleet without a store always waits, and so does a step that only `instep keep`
 In the simulator, with a snapshot of 3 s, steps of 0.3 s and every 20th step kept, 100 steps take less than 3% longer than without keeping, with the log, by snapshot and under `--save-every`.
 `crates/sim/tests/scripts/overtaken_steps.rs` has that, and the faults.
 
-After the fix for joiners, 3,300 seeds of `--always overtaking` passed: 1,200 plain, and 700 each with `save-every`, `snapshots,ending` and `frozen-states`. No step was timed on real processes.
+After the fix for joiners, 3,300 seeds of `--always overtaking` passed: 1,200 plain, and 700 each with `save-every`, `snapshots,ending` and `frozen-states`. Of 800 more, [one failed](bugs/kept-scrub-chases-new-steps.md). No step was timed on real processes.
 Of 700 seeds of `--always kept`, 10093 failed, as it does at 5bb1e376. It has no store, and is not traced: after an operator has accepted a loss, a slice is committed with two of three copies.

@@ -32,6 +32,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A drill failed a sound job on a slow machine](drill-fails-on-a-slow-machine.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
 - [A joiner can stay out while the store is short of room](joiner-stays-out-at-the-real-size.md)
+- [The scrub of kept steps can chase new ones, and not come back to the old](kept-scrub-chases-new-steps.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
