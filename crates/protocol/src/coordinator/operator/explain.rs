@@ -93,7 +93,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         epochs: job.history.iter().cloned().collect(),
         removals: view.removals.recent(cx.now),
         removals_by_cause: view.removals.by_cause.clone(),
-        scalars: leader.iter().flat_map(|leader| leader.timing.scalars.iter().cloned()).collect(),
+        scalars: leader.map(|leader| leader.timing.scalars.recent(&job.history)).unwrap_or_default(),
         commit_lag_ms: age_ms(cx.ages.commit_lag()),
         save_interval_ms: cx.save_interval().unwrap_or_default().as_millis() as u64,
         network: NetworkCounts::default(),
@@ -409,6 +409,13 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             network: NetworkCounts {
                 messages: peer.activity.moved()[Flow::Messages],
                 handshakes: peer.activity.moved()[Flow::Handshakes],
+                sent_bytes: peer.activity.moved()[Flow::Sent],
+                received_bytes: peer.activity.moved()[Flow::Received],
+            },
+            storage: crate::status::StorageCounts {
+                store_written_bytes: peer.activity.moved()[Flow::Store],
+                store_read_bytes: peer.activity.moved()[Flow::StoreRead],
+                disk_written_bytes: peer.activity.moved()[Flow::Disk],
             },
             workers: roster
                 .alive
