@@ -49,6 +49,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [No worker drops what may be the only copy](keeping-the-only-copy.md)
 - [Keeping exactly every Nth step](kept-steps.md)
 - [Lanes: the all-reduce of large steps](lanes.md)
+- [Where a large step's time goes](large-step-profile.md)
 - [Steps of a gigabyte](large-steps.md)
 - [When a host with one of the last copies may exit](last-copies.md)
 - [The ledger: one round trip, and a member that goes silent](ledger.md)
@@ -64,6 +65,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Watching the job without slowing it](observability.md)
 - [One authority for what is committed](one-authority.md)
 - [One map of the pieces, and one list of the wanted ones](one-view-of-the-pieces.md)
+- [Steps go on while a kept step is saved](overtaking-a-kept-step.md)
 - [Fewer passes over a step's bytes](passes.md)
 - [Whom to wait for](patience.md)
 - [Measuring the peers fairly](peers.md)

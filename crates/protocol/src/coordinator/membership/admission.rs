@@ -9,7 +9,7 @@ use super::gathering::has_gathered;
 use super::rollout::{Successors, has_version};
 use crate::clock::ms;
 use crate::coordinator::Context;
-use crate::coordinator::durability::Snapshots;
+use crate::coordinator::durability::{Snapshots, kept};
 use crate::coordinator::ending::finish;
 use crate::coordinator::integrity::changed_state;
 use crate::coordinator::shared::lateness::lateness;
@@ -140,6 +140,9 @@ impl Admission {
             // A host that has not followed the attempt would keep everyone waiting while it fetched the step.
             let job = &cx.job;
             let follows = |host: &HostInfo| job.listeners.contains(host) || job.membership.host(host.id).is_some();
+            // If the newest step is still to be kept, this one overtakes it.
+            let may_overtake = |host: &HostInfo| !kept::is_owed(cx) || job.membership.host(host.id).is_some();
+            let follows = |host: &HostInfo| follows(host) && may_overtake(host);
             self.add_successors(cx, detector, &mut proposal, follows);
             self.add_joins(cx, detector, &mut proposal, follows);
         }
@@ -389,6 +392,7 @@ impl Admission {
         for (peer, roster) in cx.fleet.awake(cx.now).filter(|(peer, _)| peer.applied.is_some()) {
             let over = job.stopped || proposal.stop || job.cursor.is_exhausted(roster.pace);
             let is_current = finish::may_join(job, roster) && follows(peer.info()) && !joined.contains(&peer.info().id);
+            let is_current = is_current && kept::may_overtake(cx, peer.info().id);
             if over || pace.is_some_and(|pace| pace != roster.pace) || !is_current {
                 continue;
             }
