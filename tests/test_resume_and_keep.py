@@ -33,6 +33,9 @@ def test_a_stopped_job_goes_on_after_a_resume_with_no_restart_of_the_coordinator
     for _ in range(2):
         last = stop(cluster, hosts)
         assert "instep resume" in cluster.attempt("status").stdout
+        if not has_store:
+            cluster.wait_status(lambda status: not status["hosts"], "the hosts' links to close")
+            assert "takes its hosts, which have left" in cluster.attempt("keep").stderr
         assert "the stop is lifted" in cluster.operate("resume") and not cluster.status()["stopped"]
         restart(*hosts)
         cluster.wait_committed(last + 3)

@@ -25,6 +25,13 @@ pub fn handle_command(cx: &mut Context, chosen: Option<Step>, has_ended: bool) -
         Some(step) if job.commit.kept.of_step(step).is_some() => return Answer::Keeping(step),
         Some(step) if requested(cx).contains(&step) && is_coming(&step) => return Answer::Keeping(step),
         _ if has_ended && job.is_at_its_beginning() => return Answer::Refused("the job has taken no step".into()),
+        _ if has_ended && needs_absent_hosts(cx) => {
+            return Answer::Refused(format!(
+                "the job has ended, and keeping step {} takes its hosts, which have left\nhint: `instep export` writes \
+                 an ended job's last step as it is",
+                job.agreed
+            ));
+        }
         // Its first state may be that of a later step.
         _ if job.commit.snapshot.is_none() => return Answer::Waiting("the job's first state".into()),
         _ => {}
@@ -33,6 +40,13 @@ pub fn handle_command(cx: &mut Context, chosen: Option<Step>, has_ended: bool) -
     cx.steps_to_keep.retain(|earlier| (cx.job.agreed..=step).contains(earlier));
     cx.steps_to_keep.insert(step);
     Answer::Keeping(step)
+}
+
+/// Only workers can save a snapshot, and without a store only hosts can commit the record that keeps it.
+fn needs_absent_hosts(cx: &Context) -> bool {
+    let commit = &cx.job.commit;
+    let is_in_store = commit.store.is_some() && commit.snapshot.as_ref().is_some_and(|it| it.step == cx.job.agreed);
+    !is_in_store && commit.kept.of_step(cx.job.agreed).is_none() && cx.fleet.heard(cx.now).next().is_none()
 }
 
 /// The steps that are asked for, and not kept yet. `--keep-every 0` gives up those that an earlier leader was asked for.
