@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use instep_protocol::job_state::JobState;
 use instep_protocol::membership::Proposal;
 use instep_protocol::message::{Answer, Command};
+use instep_protocol::removal::RemovalCause;
 use instep_protocol::{Step, Time, WorkerId};
 
 use crate::cluster::Cluster;
@@ -68,7 +69,9 @@ impl World {
         for host in proposal.evict.iter().filter(is_replaced) {
             self.count("hosts that left for a version");
             self.oracle.notices.give(self.now, &host.host);
-            let staying = job.membership.workers().filter(|it| !proposal.leave.contains(it)).count();
+            // Each of those has a successor in its place.
+            let is_swapped = |it: &WorkerId| proposal.causes.get(it) == Some(&RemovalCause::Surplus);
+            let staying = job.membership.workers().filter(|it| !proposal.leave.contains(it) || is_swapped(it)).count();
             let judged = (|| {
                 demand!(staying >= job.min_members(), Contract, "a rollout leaves {staying} members");
                 Ok(())
