@@ -1,12 +1,14 @@
 """`instep run --program-version` and `instep require`."""
 
+import re
+import subprocess
 import time
 
 import pytest
 
 import instep
-from harness import log
 from test_fork import BATCH, exported, train, weights_after
+from test_monitoring import BROWSER
 
 PACE = {"compute_s": 0.02}
 
@@ -41,13 +43,12 @@ def test_old_hosts_leave_one_for_each_successor_and_no_step_is_lost(cluster, opt
     assert exported(cluster, "--join", cluster.addresses(), "--step", step)[2] == weights_after(range(step * BATCH))
 
 
-def train_or_fail(steps=None):
+def train_or_fail(steps=None, error="the new version is broken"):
     with instep.join({}, lambda update: None, batch=1) as job:
         for count, step in enumerate(job.steps()):
             time.sleep(0.02)
             if count == steps:
-                log("failed")
-                raise ValueError("the new version is broken")
+                raise ValueError(error)
             step.advance()
 
 
@@ -69,3 +70,18 @@ def test_a_version_is_one_short_line(cluster, text):
     for command in ["require", "--join", cluster.free_address()], ["run", "--workers", 1]:
         result = cluster.command(*command, "--program-version", text)
         assert result.returncode == 2 and "must be one line" in result.stderr
+
+
+@pytest.mark.skipif(not BROWSER, reason="needs Chromium")
+def test_the_page_shows_versions_and_refusals_as_text(cluster):
+    cluster.coordinator(store=cluster.store(), patience=600, http=cluster.free_address())
+    cluster.host(train_or_fail, program_version="<img src=x>")
+    cluster.wait_committed(3)
+    assert cluster.host(train_or_fail, 1, {"steps": 0, "error": "<img src=y>"}).wait() == 1
+    cluster.operate("require", "--program-version", "<img src=z>")
+    flags = ["--headless", "--no-sandbox", "--no-proxy-server", "--disable-background-networking"]
+    flags += ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*", f"--user-data-dir={cluster.dir / 'browser'}"]
+    flags += ["--virtual-time-budget=2500", "--dump-dom", cluster.status()["page"]]
+    shown = subprocess.run([BROWSER, *flags], capture_output=True, text=True, timeout=120).stdout
+    assert re.search('id="program">&lt;img src=x&gt; on 1 of [^<]*&lt;img src=z&gt; is required</dd>', shown)
+    assert re.search(r'id="refused">host-1, \d+ s ago: ValueError: &lt;img src=y&gt;</dd>', shown)

@@ -29,6 +29,17 @@ function condition(status, figures) {
   return usual ? ["running", "good"] : ["waiting", "warn"];
 }
 
+function versions({ hosts, rollout }) {
+  const counts = new Map();
+  hosts.forEach(({ program_version }) => counts.set(program_version, (counts.get(program_version) ?? 0) + 1));
+  const parts = [...counts].map(([version, count]) => `${version ?? "no version"} on ${number(count)} of ${number(hosts.length)} hosts`);
+  return [...parts, ...(rollout ? [`${rollout.version} is required`] : [])].join("; ") || "–";
+}
+
+function lastRefused({ refused: [last] }) {
+  return last ? `${last.host}, ${number(last.ago_ms / 1000)} s ago: ${last.reason}` : "none";
+}
+
 function lastMismatch({ last_mismatch: last, mismatches, leading }) {
   if (!last) return leading ? "none" : "only the leader knows";
   const of = mismatches > 1 ? ` (the last of ${number(mismatches)})` : "";
@@ -97,6 +108,8 @@ function render({ status, figures, history }) {
   show("where", `${job}, ${store}, leader ${status.leader ?? "unknown"}, term ${status.term}, ${snapshot}`);
   show("waiting", status.waiting_for ?? (status.leading ? "nothing" : "only the leader knows: open its page"));
   show("survives", status.leading ? status.survives : "only the leader knows");
+  show("program", versions(status));
+  show("refused", lastRefused(status));
   show("mismatch", lastMismatch(status));
   show("removals", removals(status));
   show("warnings", ...status.warnings.map((text) => html("p", {}, text)));
