@@ -37,6 +37,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Workers that keep giving a step up, and what `timeout` counts](giving-a-step-up.md)
 - [The step on a GPU](gpu-step.md)
 - [A grid of stable slots](grid.md)
+- [The main job's goodput in groups](group-goodput.md)
 - [The runtime's side of a worker with several processes](group-runtime.md)
 - [Proving the token, and TLS without certificates](handshake.md)
 - [The loop of the hash](hash.md)
@@ -100,6 +101,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The time of a takeover](takeover-time.md)
 - [How long the tests take](test-time.md)
 - [Tests that ask for no pace](tests-without-a-pace.md)
+- [The main job's last milliseconds](the-last-milliseconds.md)
 - [A host with a thin line](thin-lines.md)
 - [A thousand hosts](thousand-hosts.md)
 - [Token files in a bucket](token-files.md)
@@ -154,6 +156,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An independent test of lanes](runs/tested-lanes.md)
 - [The manual, followed by a new user](runs/tested-manual.md)
 - [An independent test of the migration from 759261fb](runs/tested-migration.md)
+- [An independent test of the work on speed, groups and `--save-every`](runs/tested-speed-work.md)
 - [Tries at breaking the fixes for wrong models](runs/tested-wrong-models.md)
 - [Runs of the checks up to 759261fb](runs/verification.md)
 
