@@ -29,6 +29,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
 - [One process of a test run died, and nobody knows why](crash-of-a-test-process.md)
+- [A departing host of a resumed job is held while snapshots repeat](departing-host-of-a-resumed-job.md)
 - [A drill failed a sound job on a slow machine](drill-fails-on-a-slow-machine.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
 - [A joiner can stay out while the store is short of room](joiner-stays-out-at-the-real-size.md)
