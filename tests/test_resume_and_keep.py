@@ -4,8 +4,9 @@ import shutil
 
 import pytest
 
+import instep
 from chronicle import kill, restart
-from harness import wait_until
+from harness import await_flag, log, wait_until
 from harness.cluster import INSTEP
 from harness.store_proxy import StoreProxy
 from test_fork import BATCH, exported, train, weights_after
@@ -61,6 +62,34 @@ def test_no_restart_lifts_a_stop_and_with_a_store_no_new_ledger_does(cluster, ha
     cluster.operate("resume")
     restart(*hosts)
     cluster.wait_committed(last + 3)
+
+
+def train_in_two_phases():
+    with instep.join({}, lambda update: None, batch=1) as job:
+        for phase, until in ("first", 10**6), ("second", 2 * 10**6):
+            for step in job.steps(until):
+                log("step", phase=phase)
+                step.commit()
+            log("ended", phase=phase, outcome=job.outcome)
+            await_flag("evaluated")
+
+
+@pytest.mark.parametrize("processes", [None, 2])
+@pytest.mark.parametrize("has_store", [True, False])
+def test_a_program_that_a_stop_has_taken_past_its_loop_trains_no_step_in_a_later_one(cluster, has_store, processes):
+    cluster.coordinator(patience=600, **({"store": cluster.store()} if has_store else {}))
+    hosts = [cluster.host(train_in_two_phases, processes=processes) for _ in range(2)]
+    cluster.wait_committed(cluster.wait_members(2)["committed"] + 3)
+    cluster.operate("stop")
+    cluster.wait_events("ended", 2 * (processes or 1))
+    cluster.operate("resume")
+    cluster.flag("evaluated")
+    wait_until(lambda: cluster.events("step", phase="second") or not any(it.running for it in hosts), "the end")
+    assert not cluster.events("step", phase="second")
+    cluster.finish(*hosts)
+    assert {it.outcome for it in cluster.events("ended", phase="second")} == {"stopped"}
+    restart(*hosts)
+    cluster.wait_committed(cluster.status()["committed"] + 3)
 
 
 @pytest.mark.parametrize("options", [{}, {"save_every": 600}, {"keep_every": 100_000}])

@@ -568,6 +568,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A member that hashed a result in the others' place was removed as late](late-for-hashing-in-the-others-place.md)
 - [A stopped job stayed stopped when it was started again](late-pulse-keeps-a-stop.md)
 - [A tensor that `apply` had added was restored on the CPU](late-tensors-on-an-accelerator.md)
+- [A program that a stop had taken past its loop trained in its next one](later-loop-after-a-resume.md)
 - [The leader changed whenever all hosts were lost, and a second standby deposed the first](leader-changes-when-all-hosts-are-lost.md)
 - [The least `--disk` that is accepted fills up](least-disk-holds-two-old-snapshots.md)
 - [A worker that has left its loop is asked to check a later step, and is never released](leaver-is-asked-about-a-later-step.md)

@@ -23,6 +23,7 @@ fn a_loop_with_no_step_left_to_compute_stops_if_the_finished_jobs_state_cannot_b
         script.hear([committed(4), load(4, false), missed_end(is_over)]);
         assert_eq!(script.next_step(until), Ok(Next::Ended(Rest::Left)));
         assert_eq!(script.worker.ended(), Some(Ending::Stopped));
+        assert_eq!(script.worker.is_stopped_for_good(), is_over);
         script.expect(&["load 4", "warn that it has 4 of 9", "send reached 4", "send Rest(Left)"]);
     }
 }
