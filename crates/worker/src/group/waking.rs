@@ -30,3 +30,20 @@ fn set(attributes: &libc::sched_attr) -> bool {
     // SAFETY: the kernel only reads them, and they have the size that it gave.
     unsafe { libc::syscall(libc::SYS_sched_setattr, 0, std::ptr::from_ref(attributes), 0) == 0 }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_thread_keeps_its_niceness_and_gets_its_slice_back() {
+        let present = || PromptWaking::begin().map(|it| (it.0.sched_nice, it.0.sched_runtime));
+        rustix::process::nice(1).unwrap();
+        let Some((niceness, slice)) = present() else { return };
+        let waking = PromptWaking::begin();
+        // An older kernel has no slice to report.
+        assert_eq!(present(), Some((niceness, if slice == 0 { 0 } else { SLICE_NS })));
+        drop(waking);
+        assert_eq!(present(), Some((niceness, slice)));
+    }
+}
