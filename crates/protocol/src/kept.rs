@@ -2,11 +2,13 @@
 //!
 //! They and their policy are part of every commit record, so a leader that was started without the flags deletes none.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
 use crate::Step;
+use crate::job_state::JobState;
 use crate::piece::Replicas;
 use crate::saved::Manifest;
 
@@ -33,6 +35,29 @@ impl Default for KeepPolicy {
 impl KeepPolicy {
     pub fn wants(self, step: Step) -> bool {
         self.last > 0 && step > Step(0) && step.0.is_multiple_of(self.every)
+    }
+
+    /// The steps that it wants, from this one on.
+    pub fn steps_from(self, step: Step) -> impl Iterator<Item = Step> {
+        let first = step.0.max(1).checked_next_multiple_of(self.every).filter(|_| self.last > 0);
+        std::iter::successors(first, move |step| step.checked_add(self.every)).map(Step)
+    }
+}
+
+/// Names the whole copies of a step's result that hosts have made for one snapshot. See [`JobState::overtaken`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct WholeCopyId {
+    pub step: Step,
+    pub snapshot: u64,
+    /// How many slices the state is cut in.
+    pub count: u32,
+    pub state_hash: u64,
+}
+
+impl WholeCopyId {
+    /// A copy may also be of a state that the loop had borrowed, or of an attempt that was given up.
+    pub fn is_result_of(&self, job: &JobState, step: Step) -> bool {
+        self.step == step && job.hash_after(step) == Some(self.state_hash)
     }
 }
 
@@ -61,6 +86,9 @@ pub struct KeptSteps {
     /// leader finds what is left of it, or of earlier steps, deletes that.
     #[serde(default)]
     pub newest_dropped: Option<Step>,
+    /// The steps that `instep keep` has asked for, until they are kept.
+    #[serde(default)]
+    pub requested: BTreeSet<Step>,
 }
 
 impl KeptSteps {
@@ -98,21 +126,27 @@ impl KeptSteps {
         &self.missed
     }
 
-    /// Whether the policy wants this step, and it is neither kept nor missed.
+    /// Whether the policy or an operator wants this step, or it is kept already.
+    pub fn wants(&self, step: Step) -> bool {
+        self.policy.wants(step) || self.requested.contains(&step) || self.of_step(step).is_some()
+    }
+
+    /// Whether this step is wanted, and is neither kept nor missed.
     pub fn lacks(&self, step: Step) -> bool {
-        self.policy.wants(step) && self.of_step(step).is_none() && !self.missed.contains(&step)
+        self.wants(step) && self.of_step(step).is_none() && !self.missed.contains(&step)
     }
 
     pub fn miss(&mut self, step: Step) {
         self.snapshots.retain(|kept| kept.step != step);
+        self.requested.remove(&step);
         if let Err(place) = self.missed.binary_search(&step) {
             self.missed.insert(place, step);
         }
     }
 
-    /// Keeps the job's snapshot if the policy wants its step, or in place of an earlier snapshot of that step.
+    /// Keeps the job's snapshot if its step is wanted, also in place of an earlier snapshot of that step.
     pub fn add(&mut self, snapshot: &Manifest) {
-        if self.policy.wants(snapshot.step) || self.of_step(snapshot.step).is_some() {
+        if self.wants(snapshot.step) {
             self.insert(snapshot);
         }
     }
@@ -121,6 +155,7 @@ impl KeptSteps {
     pub fn insert(&mut self, snapshot: &Manifest) {
         self.snapshots.retain(|kept| kept.step != snapshot.step);
         self.missed.retain(|step| *step != snapshot.step);
+        self.requested.remove(&snapshot.step);
         let place = self.snapshots.partition_point(|kept| kept.step < snapshot.step);
         self.snapshots.insert(
             place,

@@ -13,6 +13,7 @@ fn fleet(hosts: usize, each: usize) -> Status {
         name: format!("spot-{host}"),
         address: format!("10.0.1.{host}:7100"),
         zone: None,
+        program_version: None,
         delegate: None,
         silent_ms: 20,
         disk_failing: false,
@@ -20,6 +21,7 @@ fn fleet(hosts: usize, each: usize) -> Status {
         cannot_reach: Vec::new(),
         thin_line: None,
         network: Default::default(),
+        storage: Default::default(),
         workers: (1..=each).map(|serial| (format!("{host:016x}.{serial}"), WorkerState::Waiting)).collect(),
     };
     let (hosts, members): (Vec<_>, _) = ((0..hosts).map(host).collect(), (hosts * each) as u32);

@@ -7,6 +7,7 @@ use super::operator::view::{RoleView, View};
 use super::{Context, Coordinator, Role, durability};
 use crate::Time;
 use crate::clock::ms;
+use crate::demand::{Change, Demand};
 use crate::job_state::Item;
 use crate::message::{Answer, Command, Decision};
 use crate::status::Status;
@@ -29,6 +30,7 @@ impl Coordinator {
         match (&mut self.role, command) {
             (_, Command::Status) => Answer::Status(Box::new(self.status())),
             (_, Command::Decide(decision)) => self.handle_decision(decision),
+            (_, Command::ScalarLog(..)) => Answer::Refused("this coordinator keeps no log of the scalars".into()),
             (_, Command::FinalSnapshot) => self.final_snapshot(),
             (Role::Leading(_), Command::Snapshot) if committed.snapshot.is_some() => Answer::Snapshot {
                 record: committed.clone(),
@@ -49,17 +51,35 @@ impl Coordinator {
                 Answer::Done(String::new())
             }
             (Role::Leading(leader), Command::Timeline(from)) => Answer::Timeline(leader.timing.traces.page(from)),
+            (Role::Leading(_), Command::Keep(chosen)) => {
+                let has_ended = finish::is_no_step_coming(&self.cx);
+                durability::kept::requests::handle_command(&mut self.cx, chosen, has_ended)
+            }
             (Role::Leading(_), Command::Insist(demand)) if demand.is_met(record) => Answer::Met(demand),
+            (Role::Recovering(_), Command::Insist(demand @ Demand { change: Change::Resume(_), .. }))
+                if demand.is_met(record) =>
+            {
+                Answer::Met(demand)
+            }
             // It may be in the entry that is on its way, and must not make a second epoch.
             (Role::Leading(_), Command::Insist(demand)) if proposing => Answer::Pending(demand),
             (Role::Leading(leader), command) => leader.admission.handle_command(&mut self.cx, command),
-            (Role::Recovering(recovery), command) => recovery.handle_command(self.cx.now, command),
+            (Role::Recovering(recovery), command) => recovery.handle_command(&self.cx, command),
             (Role::Standby(_) | Role::Claiming, _) => Answer::NotLeader(self.view().leader_address(&self.cx)),
         }
     }
 
     pub fn status(&self) -> Status {
         explain::status(&self.cx, &self.view())
+    }
+
+    /// The scalars of the steps that were committed since the last call, for the log.
+    pub fn take_committed_scalars(&mut self) -> Vec<crate::status::StepScalars> {
+        let Role::Leading(leader) = &mut self.role else { return Vec::new() };
+        let Context { now, committed, job, config, .. } = &self.cx;
+        // One host's reports are in order, and its coordinator may exit with it at any moment.
+        let wait = if config.embedded { Time::ZERO } else { crate::scalars::GAP_WAIT };
+        leader.timing.scalars.release(*now, committed.step, &job.history, wait)
     }
 
     /// The answer to [`Command::FinalSnapshot`].

@@ -26,6 +26,8 @@ pub enum Command {
     Stop,
     /// The traces of some steps from this one on.
     Timeline(Step),
+    /// The lines of a coordinator's log of the scalars that follow the line of this step and epoch.
+    ScalarLog(crate::JobId, Step, crate::Epoch),
     /// Makes a demand again, unless it is met. The leader that took it may be gone.
     Insist(Demand),
     /// The client repeats this until it is answered with [`Answer::Done`] or [`Answer::Refused`].
@@ -33,6 +35,11 @@ pub enum Command {
     /// Whether a stopped job has its final snapshot. Answered with [`Answer::Waiting`] or with [`Answer::Done`], whose text
     /// is empty or says why no snapshot is coming.
     FinalSnapshot,
+    Resume,
+    /// A version of the program.
+    Require(String),
+    /// Keeps the next step. The client repeats this with the step of each [`Answer::Keeping`], until [`Answer::Kept`].
+    Keep(Option<Step>),
 }
 
 /// An operator's decision about the job's data. It lapses a few seconds after the client last repeated it.
@@ -110,6 +117,8 @@ pub enum Answer {
     /// Ask the leader, if there is one.
     NotLeader(Option<String>),
     Timeline(crate::trace::Timeline),
+    /// Whole lines. There may be more.
+    ScalarLog(String),
     /// The demand is only in a leader's memory so far.
     Pending(Demand),
     /// The decision is carried out, with this outcome.
@@ -122,4 +131,8 @@ pub enum Answer {
     Announced(String, Forecast),
     /// The dry run has ended, with this outcome.
     Forecast(String, Forecast),
+    /// This step is to be kept.
+    Keeping(Step),
+    /// It can be exported.
+    Kept(Step),
 }

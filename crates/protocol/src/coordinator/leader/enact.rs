@@ -45,7 +45,8 @@ impl Leader {
                 if do_all_leave || cx.job.is_over() {
                     self.snapshots.order_last(cx);
                 } else if kept::is_owed(cx) {
-                    self.snapshots.order_kept(cx);
+                    let has_room = self.durability.has_room_for_whole_copy(cx, self.snapshots.state_bytes);
+                    self.snapshots.order_kept(cx, has_room);
                 } else {
                     if self.durability.is_snapshot_due_with(cx, step) {
                         self.snapshots.order_next(cx);
@@ -58,7 +59,7 @@ impl Leader {
             Body::Retry { cause: Cause::Mismatch(_), .. } if cx.config.embedded => {}
             Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.job.agreed.next())),
             Body::Finish => cx.note(format!("finished at step {}", cx.job.agreed)),
-            Body::Closed | Body::Damaged(_) => {}
+            Body::Closed | Body::Damaged(_) | Body::Resumed(_) => {}
             Body::StateChanged | Body::ProgramWrong => cx.note(format!("warning: {}", changed_state::cause(cx))),
             Body::Deserted => cx.note(format!("the members have left their loops after step {}", cx.job.agreed)),
             Body::ReplayLimit(Some(limit)) => {
