@@ -46,7 +46,8 @@ impl Samples {
         }
     }
 
-    fn without(&self, other: &Self) -> Self {
+    #[must_use]
+    pub fn without(&self, other: &Self) -> Self {
         let mut rest = Self::default();
         let mut holes = other.0.iter().peekable();
         for range in &self.0 {
@@ -102,10 +103,14 @@ impl Pace {
         let Some(size) = self.micro_batch.filter(|size| *size > 1) else { return self.even_quotas(batches, left) };
         let in_micro_batches = Self { global_batch: self.global_batch.map(|total| total / size), ..*self };
         let batches: Vec<u64> = batches.iter().map(|batch| batch / size).collect();
-        let mut quotas = in_micro_batches.even_quotas(&batches, left.map(|left| left.div_ceil(size)));
+        self.in_samples(in_micro_batches.even_quotas(&batches, left.map(|left| left.div_ceil(size))), left)
+    }
+
+    /// Turns counts of micro-batches into counts of samples. The last is short if no more samples are `left`.
+    pub(crate) fn in_samples(&self, mut quotas: Vec<u64>, left: Option<u64>) -> Vec<u64> {
         let mut left = left.unwrap_or(u64::MAX);
         for quota in &mut quotas {
-            *quota = (*quota * size).min(left);
+            *quota = quota.saturating_mul(self.unit()).min(left);
             left -= *quota;
         }
         quotas
@@ -252,16 +257,23 @@ impl SampleAssignment {
     pub fn new(cursor: &Cursor, pace: Pace, members: &[(u64, Option<&Samples>)]) -> Self {
         let batches: Vec<u64> = members.iter().map(|(batch, _)| *batch).collect();
         let quotas = pace.quotas(&batches, cursor.left(pace));
-        let quota = |rank: usize| quotas[rank];
         let may_grow = |held: u64| pace.micro_batch.is_some_and(|size| held.is_multiple_of(size));
         let fits = |held: u64, quota: u64| held == quota || (held < quota && may_grow(held));
-        let kept = |rank: usize| members[rank].1.filter(|hand| fits(hand.len(), quota(rank)));
+        let hands = members.iter().zip(quotas).map(|((_, held), quota)| {
+            let kept = held.filter(|hand| fits(hand.len(), quota));
+            (kept, quota - kept.map_or(0, Samples::len))
+        });
+        Self::on_top(cursor, pace, hands.collect())
+    }
+
+    /// Deals to members in rank order, each given as the hand that it keeps and how many more samples it gets.
+    pub(crate) fn on_top(cursor: &Cursor, pace: Pace, members: Vec<(Option<&Samples>, u64)>) -> Self {
         let mut after = cursor.clone();
-        after.consume(&(0..members.len()).filter_map(kept).flat_map(|hand| hand.0.iter().cloned()).collect());
-        let hands = (0..members.len()).map(|rank| match kept(rank) {
-            Some(hand) if hand.len() == quota(rank) => hand.clone(),
-            Some(hand) => hand.0.iter().cloned().chain(after.take(quota(rank) - hand.len(), pace).0).collect(),
-            None => after.take(quota(rank), pace),
+        after.consume(&members.iter().filter_map(|(kept, _)| *kept).flat_map(|hand| hand.0.iter().cloned()).collect());
+        let hands = members.into_iter().map(|(kept, more)| match kept {
+            Some(hand) if more == 0 => hand.clone(),
+            Some(hand) => hand.0.iter().cloned().chain(after.take(more, pace).0).collect(),
+            None => after.take(more, pace),
         });
         Self { by_rank: hands.collect(), after }
     }

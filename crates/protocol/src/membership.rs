@@ -38,12 +38,15 @@ impl HostInfo {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Member {
     pub serial: Serial,
     pub pid: u32,
     pub batch: u64,
+    /// Its tensors are means or sums over samples, so it takes any share of a global batch, and adds up passes.
+    #[serde(default)]
+    pub additive: bool,
 }
 
 /// A host and its members, which have consecutive ranks.
@@ -186,6 +189,16 @@ impl Membership {
     /// In rank order.
     pub fn workers(&self) -> impl Iterator<Item = WorkerId> + '_ {
         self.hosts.iter().flat_map(HostMembers::workers)
+    }
+
+    /// In rank order.
+    pub fn members(&self) -> impl Iterator<Item = &Member> {
+        self.hosts.iter().flat_map(|crew| &crew.members)
+    }
+
+    /// Whether there are members, and all are additive.
+    pub fn is_additive(&self) -> bool {
+        !self.is_empty() && self.members().all(|member| member.additive)
     }
 
     /// Each crew with its ranks.

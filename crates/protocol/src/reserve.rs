@@ -276,7 +276,13 @@ mod tests {
 
         let mut state = JobState { reserve: Some(reserve), ..state };
         for (number, is_kept) in [(10, true), (6, false)] {
-            let body = Body::Agree { step: step(number, 1), proposal: None, listeners: Vec::new(), typical_ms: 0 };
+            let body = Body::Agree {
+                step: step(number, 1),
+                proposal: None,
+                listeners: Vec::new(),
+                typical_ms: 0,
+                costs: None,
+            };
             state.apply(&state.entry(body)).unwrap();
             assert_eq!(state.reserve.is_some(), is_kept);
         }

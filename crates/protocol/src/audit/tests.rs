@@ -30,7 +30,7 @@ fn worker(serial: usize) -> WorkerId {
 
 /// A job after step 10, whose last `newcomers` members have just joined.
 fn job(members: usize, newcomers: usize) -> JobState {
-    let crew = (0..members).map(|serial| Member { serial: serial as Serial, pid: 0, batch: 1 }).collect();
+    let crew = (0..members).map(|serial| Member { serial: serial as Serial, batch: 1, ..Member::default() }).collect();
     let crews = vec![HostMembers { host: HostInfo::default(), members: crew }];
     JobState {
         membership: Arc::new(Membership { hosts: crews.into(), ..Membership::default() }),

@@ -93,7 +93,7 @@ impl Network {
 }
 
 fn job() -> JobState {
-    let members = vec![Member { serial: 1, pid: 0, batch: 1 }];
+    let members = vec![Member { serial: 1, batch: 1, ..Member::default() }];
     let joiner =
         |host| HostMembers { host: HostInfo { id: id(host), ..HostInfo::default() }, members: members.clone() };
     let (mut job, join) = (JobState::default(), (0..HOSTS).map(joiner).collect());

@@ -7,7 +7,7 @@ fn joined_by(membership: &Membership, disks: Range<DiskId>, zones: u32) -> Membe
     let joiner = |disk: DiskId| {
         let (name, zone) = (disk.wrapping_mul(2_654_435_761).to_string(), (disk % zones).to_string());
         let host = HostInfo { id: HostId { disk, boot: 0 }, name, zone, ..HostInfo::default() };
-        HostMembers { host, members: vec![Member { serial: 1, pid: 0, batch: 1 }] }
+        HostMembers { host, members: vec![Member { serial: 1, batch: 1, ..Member::default() }] }
     };
     membership.changed_by(&Proposal { join: disks.map(joiner).collect(), ..Proposal::default() })
 }

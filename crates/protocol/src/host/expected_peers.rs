@@ -28,7 +28,7 @@ impl ExpectedPeers {
 
 /// Hosts that catch up together are usually admitted together. A wrong guess costs a few handshakes.
 fn peers_after_admission(job: &JobState, me: HostId) -> Vec<HostInfo> {
-    let members = vec![Member { serial: 1, pid: 0, batch: 0 }];
+    let members = vec![Member { serial: 1, batch: 0, ..Member::default() }];
     let join = job.listeners.iter().map(|host| HostMembers { host: host.clone(), members: members.clone() });
     let next = job.membership.changed_by(&Proposal { join: join.collect(), ..Proposal::default() });
     let peers = next.hosts.index_of(me).map(|me| Grid::of(&next, Shape::default()).peers(me)).unwrap_or_default();

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use rustc_hash::FxHashMap;
 
 use super::{Body, Cause, Dispute, Entry, EpochNote, FAREWELLS, JobState};
-use crate::cursor::SampleAssignment;
 use crate::membership::{Membership, Proposal};
 use crate::saved::AgreedStep;
+use crate::shares::Cost;
 use crate::{HostId, Step, WorkerId};
 
 /// The oldest of [`JobState::opened`] are forgotten beyond this many, which can only make a starting leader wait.
@@ -47,12 +47,12 @@ impl JobState {
             }
             Body::Propose(proposal) => self.open(Some(proposal), None),
             Body::Retry { cause, proposal } => self.open(proposal.as_ref(), Some(cause.clone())),
-            Body::Agree { step, proposal, listeners, typical_ms } => {
+            Body::Agree { step, proposal, listeners, typical_ms, costs } => {
                 self.keep_farewell_hashes(step, listeners);
                 self.advance(step);
                 self.listeners.clone_from(listeners);
                 self.typical_ms = *typical_ms;
-                self.open(proposal.as_ref(), None);
+                self.open_with(proposal.as_ref(), None, costs.as_deref());
             }
             Body::Commit(update) => {
                 if let Some(new) = &update.snapshot {
@@ -109,15 +109,19 @@ impl JobState {
 
     /// Opens the attempt that is named after the newest entry.
     pub(crate) fn open(&mut self, proposal: Option<&Proposal>, cause: Option<Cause>) {
+        self.open_with(proposal, cause, None);
+    }
+
+    fn open_with(&mut self, proposal: Option<&Proposal>, cause: Option<Cause>, costs: Option<&[Cost]>) {
         let hands = std::mem::take(&mut self.assignment.by_rank);
         let held: FxHashMap<WorkerId, _> = self.membership.workers().zip(&hands).collect();
         if let Some(proposal) = proposal {
             self.change(proposal);
         }
-        let crews = self.membership.hosts.iter();
-        let members = crews.flat_map(|crew| crew.members.iter().zip(crew.workers()));
-        let members: Vec<_> = members.map(|(member, id)| (member.batch, held.get(&id).copied())).collect();
-        self.assignment = SampleAssignment::new(&self.cursor, self.pace, &members);
+        if let Some(costs) = costs {
+            self.costs = self.membership.workers().zip(costs.iter().copied()).collect();
+        }
+        self.assignment = self.deal(&held);
         // Joiners that are too few for a step, such as a spare that has outlived the members, don't start the job again.
         if self.can_step() && proposal.is_some_and(|proposal| !proposal.join.is_empty()) {
             (self.finished, self.closed, self.deserted) = (false, false, false);
@@ -172,6 +176,7 @@ impl JobState {
         let (step, reason) = (self.agreed.next(), proposal.reason.clone());
         self.history.push_back(EpochNote { epoch: next.epoch, step, members: next.len() as u32, reason });
         self.history.drain(..self.history.len().saturating_sub(HISTORY));
+        self.costs.retain(|worker, _| next.contains(*worker));
         self.membership = Arc::new(next);
         // Members that return would otherwise all drop their states, before any host of theirs has read the saved data.
         if self.dispute == Dispute::Unconfirmed && had_veteran && self.veteran_count() == 0 {

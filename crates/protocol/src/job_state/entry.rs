@@ -15,6 +15,7 @@ use crate::mismatch::Mismatch;
 use crate::piece::ObjectName;
 use crate::reserve::Reserve;
 use crate::saved::AgreedStep;
+use crate::shares::Cost;
 use crate::{AttemptId, HostId, Step};
 
 /// What the ledger stores.
@@ -57,6 +58,9 @@ pub enum Body {
         proposal: Option<Proposal>,
         listeners: Vec<HostInfo>,
         typical_ms: u32,
+        /// New [`JobState::costs`], by rank in the next step.
+        #[serde(default)]
+        costs: Option<Vec<Cost>>,
     },
     /// Voids the open attempt and runs the step again in the same epoch, unless the proposal removes culprits.
     Retry {

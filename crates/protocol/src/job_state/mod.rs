@@ -4,6 +4,7 @@
 //! samples are a pure function of it, so no message opens or voids an attempt: an entry does.
 
 mod apply;
+mod dealing;
 mod entry;
 mod farewell_hashes;
 mod results;
@@ -27,6 +28,7 @@ use crate::non_finite::{NonFiniteHistory, UndoRule};
 use crate::piece::ObjectName;
 use crate::reserve::Reserve;
 use crate::saved::{AgreedStep, Extent, Finishes};
+use crate::shares::Cost;
 use crate::{AttemptId, Epoch, HostId, JobId, Step, Term, WorkerId};
 
 /// Removed hosts whose last verdict is kept: twice the largest fleet. Any older one is told that it is unknown.
@@ -106,6 +108,9 @@ pub struct JobState {
     pub non_finite: NonFiniteHistory,
     /// How long steps take; zero until that is known.
     pub typical_ms: u32,
+    /// What a sample costs each member, if the job [is additive](Self::is_additive). It is empty while shares are even.
+    #[serde(default)]
+    pub costs: BTreeMap<WorkerId, Cost>,
     /// The newest commit record in the ledger.
     pub commit: Arc<CommitRecord>,
     /// The agreed steps after it, in order.

@@ -17,7 +17,7 @@ pub fn record(members: &str) -> JobState {
             name: format!("host-{disk}"),
             ..HostInfo::default()
         },
-        members: vec![Member { serial: 1, pid: 0, batch: 1 }],
+        members: vec![Member { serial: 1, batch: 1, ..Member::default() }],
     };
     let membership =
         Membership { epoch: Epoch(1), hosts: (0..members.len() as u32).map(crew).collect(), ..Membership::default() };

@@ -156,7 +156,7 @@ mod tests {
     fn the_real_step_keeps_every_core_of_a_large_host_busy() {
         let host = |disk| HostMembers {
             host: HostInfo { id: HostId { disk, boot: 0 }, cores: 192, ..HostInfo::default() },
-            members: vec![Member { serial: 0, pid: 0, batch: 1 }],
+            members: vec![Member { serial: 0, batch: 1, ..Member::default() }],
         };
         let membership = Membership { hosts: (0..64).map(host).collect(), ..Membership::default() };
         let lanes = LanePlan::new(&membership, Striping::default()).add_round(&layout(5 << 30));

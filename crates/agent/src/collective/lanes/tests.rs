@@ -35,7 +35,7 @@ impl Host {
         let peer = Listener::bind("127.0.0.1:0", &security).await.unwrap();
         let host = |id| HostMembers {
             host: HostInfo { id, address: peer.local_addr().to_string(), cores: 1, ..HostInfo::default() },
-            members: vec![Member { serial: 0, pid: 0, batch: 1 }],
+            members: vec![Member { serial: 0, batch: 1, ..Member::default() }],
         };
         let membership = Arc::new(Membership { hosts: HOSTS.into_iter().map(host).collect(), ..Membership::default() });
         let team =

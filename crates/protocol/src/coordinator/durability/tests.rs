@@ -28,7 +28,7 @@ fn job() -> (Context, Durability) {
         cx.connect(host(disk));
         cx.fleet.get_mut(host(disk).id).unwrap().take_roster(cx.now, Roster { alive: [1].into(), ..Roster::default() });
     }
-    let crews = vec![HostMembers { host: host(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
+    let crews = vec![HostMembers { host: host(1), members: vec![Member { serial: 1, batch: 1, ..Member::default() }] }];
     cx.job.membership = Arc::new(Membership { hosts: crews.into(), ..Membership::default() });
     (cx.job.agreed, cx.job.last_agreed) = (Step(2), step(2).attempt);
     cx.job.pending = [step(1), step(2)].into();

@@ -136,7 +136,7 @@ mod tests {
 
         report(cx, replays, 2, None);
         let roster = cx.fleet.get_mut(healthy).unwrap().roster.as_mut().unwrap();
-        roster.candidates.push(Member { serial: 1, pid: 0, batch: 1 });
+        roster.candidates.push(Member { serial: 1, batch: 1, ..Member::default() });
         assert_eq!(decide(cx, replays), (None, false));
     }
 }

@@ -222,6 +222,7 @@ impl Leader {
             proposal,
             listeners: admission::listeners(cx),
             typical_ms: self.timing.typical_ms(cx),
+            costs: None,
         })
     }
 

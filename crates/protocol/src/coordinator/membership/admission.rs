@@ -440,7 +440,7 @@ mod tests {
             let members: Vec<Serial> = cx.job.membership.workers().map(|worker| worker.serial).collect();
             admitted.extend(members.iter().copied());
             let ready = (1..=workers).filter(|serial| !admitted.contains(serial));
-            let candidates = ready.map(|serial| Member { serial, pid: 0, batch: 1 }).collect();
+            let candidates = ready.map(|serial| Member { serial, batch: 1, ..Member::default() }).collect();
             let busy = members.into_iter().filter(|serial| !healthy.contains(serial)).collect();
             let peer = cx.fleet.get_mut(host.id).unwrap();
             peer.take_roster(cx.now, Roster { alive: (1..=workers).collect(), candidates, ..Roster::default() });
@@ -466,7 +466,10 @@ mod tests {
     #[test]
     fn learners_take_over_from_a_sole_veteran_that_hangs() {
         let mut record = JobState { typical_ms: 300, ..JobState::default() };
-        let crew = HostMembers { host: HostInfo::default(), members: vec![Member { serial: 1, pid: 0, batch: 1 }] };
+        let crew = HostMembers {
+            host: HostInfo::default(),
+            members: vec![Member { serial: 1, batch: 1, ..Member::default() }],
+        };
         record.open(Some(&Proposal { join: vec![crew], ..Proposal::default() }), None);
         record.newcomers.clear();
         assert_eq!(epochs_after(record, 3, &[2, 3], 50), [(35, vec![1, 2, 3]), (35, vec![2, 3])]);

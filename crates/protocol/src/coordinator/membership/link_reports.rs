@@ -181,7 +181,9 @@ mod tests {
 
     /// Ten hosts. The first has this many workers, and the others have one.
     fn fleet(workers_on_first: usize) -> Membership {
-        let members = |disk| vec![Member { serial: 1, pid: 0, batch: 1 }; if disk == 0 { workers_on_first } else { 1 }];
+        let members = |disk| {
+            vec![Member { serial: 1, batch: 1, ..Member::default() }; if disk == 0 { workers_on_first } else { 1 }]
+        };
         let info = |disk| HostInfo { id: host(disk), ..HostInfo::default() };
         let hosts = (0..10).map(|disk| HostMembers { host: info(disk), members: members(disk) });
         Membership { hosts: hosts.collect(), ..Membership::default() }

@@ -24,7 +24,7 @@ fn recovery(is_trusted: bool) -> (Context, Recovery) {
     commit.lineage.push(Default::default());
     let mut step = AgreedStep { step: Step(1), attempt: AttemptId { index: 1, hash: 1 }, ..AgreedStep::default() };
     step.finishes.add(Finish::Advance);
-    let crews = vec![HostMembers { host: host(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
+    let crews = vec![HostMembers { host: host(1), members: vec![Member { serial: 1, batch: 1, ..Member::default() }] }];
     cx.job = JobState {
         job: Some(job),
         term: crate::Term(1),

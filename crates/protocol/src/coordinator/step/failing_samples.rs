@@ -212,14 +212,14 @@ mod tests {
             let sample = Samples::from_iter(std::iter::once(0..1));
             (record.cursor.next, record.cursor.owed, record.assignment.by_rank) = (9, sample.clone(), vec![sample; 3]);
             let mut host = record.membership.hosts[0].clone();
-            host.members = (0..3).map(|serial| Member { serial, pid: 0, batch: 1 }).collect();
+            host.members = (0..3).map(|serial| Member { serial, batch: 1, ..Member::default() }).collect();
             for (rank, turn) in ranks.into_iter().zip(0..) {
                 Arc::make_mut(&mut record.membership).hosts = vec![host.clone()].into();
                 let worker = record.membership.workers().nth(rank).expect("there are three");
                 blamed = failing.handle_abort(ms(u64::from(turn) * 20_000), &record, worker);
                 let members = &mut host.members;
                 members.remove(rank);
-                members.push(Member { serial: 3 + turn, pid: 0, batch: 1 });
+                members.push(Member { serial: 3 + turn, batch: 1, ..Member::default() });
                 record.agreed = record.agreed.next();
             }
             blamed.is_some()

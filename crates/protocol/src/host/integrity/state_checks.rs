@@ -295,7 +295,7 @@ mod tests {
 
     /// A job with a snapshot of step 0, whose steps take 100 ms.
     fn job(state_bytes: u64, members: u32) -> JobState {
-        let members = (0..members).map(|serial| Member { serial, pid: 0, batch: 1 }).collect();
+        let members = (0..members).map(|serial| Member { serial, batch: 1, ..Member::default() }).collect();
         let crews = vec![HostMembers { host: HostInfo::default(), members }];
         let snapshot = Some(Arc::new(Manifest { bytes: state_bytes, ..Manifest::default() }));
         JobState {

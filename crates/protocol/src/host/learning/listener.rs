@@ -54,7 +54,7 @@ mod tests {
         let host = |disk| HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() };
         for (hosts, step_bytes, senders) in [(1, 1 << 30, 1), (5, 1 << 20, 1), (5, 13 << 20, 3), (40, 1 << 30, 32)] {
             let mut job = JobState::default();
-            let members = vec![Member { serial: 1, pid: 0, batch: 1 }];
+            let members = vec![Member { serial: 1, batch: 1, ..Member::default() }];
             let join = (0..hosts).map(|disk| HostMembers { host: host(disk), members: members.clone() }).collect();
             job.open(Some(&Proposal { join, ..Proposal::default() }), None);
             let step = AgreedStep { step: Step(1), rounds: vec![Extent::new(step_bytes, 0)], ..AgreedStep::default() };

@@ -89,6 +89,7 @@ impl Host {
             serial,
             pid: worker.introduction.pid,
             batch: worker.introduction.batch,
+            additive: worker.introduction.additive,
         };
         let mut candidates: Vec<Member> = ready.map(member).collect();
         // Workers of a host that has just woken up look silent for a moment.

@@ -109,8 +109,10 @@ mod tests {
             cx.fleet.get_mut(host.id).unwrap().heard = cx.now;
         }
         let [first, second, returned] = hosts.clone().map(|host| host.id);
-        let members =
-            |host: &HostInfo| HostMembers { host: host.clone(), members: vec![Member { serial: 1, pid: 0, batch: 1 }] };
+        let members = |host: &HostInfo| HostMembers {
+            host: host.clone(),
+            members: vec![Member { serial: 1, batch: 1, ..Member::default() }],
+        };
         Arc::make_mut(&mut cx.job.membership).hosts = hosts[..2].iter().map(members).collect();
         let snapshot = Manifest { bytes: 100, replicas: vec![vec![first, second].into()], ..Manifest::default() };
         Arc::make_mut(&mut cx.job.commit).snapshot = Some(Arc::new(snapshot));

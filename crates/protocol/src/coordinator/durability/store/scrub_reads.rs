@@ -181,8 +181,10 @@ mod tests {
     /// A job with a member, whose store has one object.
     fn job() -> (Context, ScrubReads) {
         let mut cx = Coordinator::new(Config::default()).cx;
-        let crews =
-            vec![HostMembers { host: HostInfo::default(), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
+        let crews = vec![HostMembers {
+            host: HostInfo::default(),
+            members: vec![Member { serial: 1, batch: 1, ..Member::default() }],
+        }];
         cx.job.membership = Arc::new(Membership { hosts: crews.into(), ..Membership::default() });
         Arc::make_mut(&mut cx.committed).snapshot = Some(Arc::new(Manifest { hashes: vec![0], ..Manifest::default() }));
         (cx, ScrubReads::default())

@@ -149,7 +149,7 @@ mod tests {
         let (mut cx, host) = (Coordinator::new(Config::default()).cx, HostInfo::default());
         cx.connect(host.clone());
         let mut leader = Leader::new(&cx, &Start::default(), cx.now);
-        let member = |serial| Member { serial, pid: 0, batch: 1 };
+        let member = |serial| Member { serial, batch: 1, ..Member::default() };
         let beat = Heartbeat { silent: vec![(1, ms(30_000)), (2, ms(30_000))], ..Heartbeat::default() };
         let roster = Roster { alive: [1, 2].into(), candidates: vec![member(1)], ..Roster::default() };
         for message in [ToLeader::Heartbeat(Box::new(beat)), ToLeader::Roster(Box::new(roster))] {

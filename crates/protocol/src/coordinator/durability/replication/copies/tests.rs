@@ -24,7 +24,7 @@ fn job(hosts: DiskId) -> Context {
         cx.fleet.get_mut(host(disk)).unwrap().in_touch_since = ms(0);
         cx.fleet.get_mut(host(disk)).unwrap().take_roster(cx.now, Roster { alive: [1].into(), ..Roster::default() });
     }
-    let crews = vec![HostMembers { host: info(1), members: vec![Member { serial: 1, pid: 0, batch: 1 }] }];
+    let crews = vec![HostMembers { host: info(1), members: vec![Member { serial: 1, batch: 1, ..Member::default() }] }];
     cx.job.membership = Arc::new(Membership { hosts: crews.into(), ..Membership::default() });
     cx
 }
