@@ -45,8 +45,8 @@ impl Vigil {
 
     /// How long it may last. That must be longer than the checker allows for what is still awaited.
     pub fn limit(&self, workload: &Workload, patience: Duration) -> Duration {
-        let Workload { faults, model, step, .. } = workload;
-        let slowest = faults.iter().filter_map(|fault| fault.factor).fold(1.0, f64::max);
+        let Workload { faults, fleet, model, step, .. } = workload;
+        let slowest = faults.iter().filter_map(|fault| fault.factor).fold(1.0, f64::max) * fleet.worst_slowdown();
         let extra = Duration::from_secs_f64((step.compute_ms / 100.0 * slowest + model.bytes as f64 / 25e6).min(1e6));
         let admission_us = if self.moved { instep_check::admission_us(model.state_bytes()) } else { 0 };
         2 * patience + extra + Duration::from_micros(admission_us)

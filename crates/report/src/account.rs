@@ -42,6 +42,8 @@ pub struct Worker {
     machine: Option<u32>,
     pub host: Option<String>,
     spells: Vec<Spell>,
+    /// Its host's, each from the time that is its key.
+    slowdowns: BTreeMap<u64, f64>,
     /// Its machine really lost power, or was destroyed.
     unsynced: bool,
 }
@@ -53,7 +55,8 @@ impl Worker {
 
     /// 1 for a worker that can work at its normal pace, and 0 for one that can't work.
     pub fn speed(&self, at_us: u64) -> f64 {
-        if at_us < self.due_us { 0.0 } else { self.spells_at(at_us).map(|spell| spell.speed).product() }
+        let slowdown = self.slowdowns.range(..=at_us).next_back().map_or(1.0, |(_, factor)| *factor);
+        if at_us < self.due_us { 0.0 } else { self.spells_at(at_us).map(|it| it.speed).product::<f64>() / slowdown }
     }
 
     fn changes(&self) -> impl Iterator<Item = u64> {
@@ -62,8 +65,8 @@ impl Worker {
 
     /// Seconds of work that it could have done in this time.
     pub fn able_s(&self, time: &Range<u64>) -> f64 {
-        let marks: BTreeSet<_> =
-            self.changes().filter(|mark| time.contains(mark)).chain([time.start, time.end]).collect();
+        let changes = self.changes().chain(self.slowdowns.keys().copied());
+        let marks: BTreeSet<_> = changes.filter(|mark| time.contains(mark)).chain([time.start, time.end]).collect();
         marks.iter().zip(marks.iter().skip(1)).map(|(&from, &to)| self.speed(from) * (to - from) as f64 / 1e6).sum()
     }
 
@@ -102,6 +105,7 @@ impl Account {
         let (mut launched, mut ends, mut gave_up_us) = (BTreeSet::new(), 0, Vec::new());
         // Once a machine stops its share after the end, processes on the others may end for that reason.
         let mut is_stopping = false;
+        let mut slowdowns: BTreeMap<&String, BTreeMap<u64, f64>> = BTreeMap::new();
         for Record { t_us, event } in events {
             match event {
                 Event::Launch { machine, machines, capped, .. } => {
@@ -113,6 +117,7 @@ impl Account {
                     account.machines_missing = (*machines as usize).saturating_sub(launched.len());
                 }
                 Event::Due { label, machine, host } => account.add_worker(label, *t_us, Some((*machine, host))),
+                Event::Slowdown { host, factor } => drop(slowdowns.entry(host).or_default().insert(*t_us, *factor)),
                 Event::Start => account.started_us = account.started_us.or(Some(*t_us)),
                 Event::End => (account.ended_us, ends) = (account.ended_us.or(Some(*t_us)), ends + 1),
                 Event::StoodStill => gave_up_us.push(*t_us),
@@ -143,6 +148,9 @@ impl Account {
         }
         histories.iter().for_each(|history| account.add_worker(&history.birth.label, history.birth.at_us, None));
         account.cast_spells();
+        for worker in account.workers.values_mut() {
+            worker.slowdowns = worker.host.as_ref().and_then(|host| slowdowns.get(host)).cloned().unwrap_or_default();
+        }
         histories.iter().for_each(|history| account.leave_out_import(history));
         account
     }
@@ -156,7 +164,7 @@ impl Account {
 
     fn add_worker(&mut self, label: &str, due_us: u64, place: Option<(u32, &String)>) {
         let (machine, host) = place.map(|(machine, host)| (machine, host.clone())).unzip();
-        let worker = Worker { due_us, machine, host, spells: Vec::new(), unsynced: false };
+        let worker = Worker { due_us, machine, host, spells: Vec::new(), slowdowns: BTreeMap::new(), unsynced: false };
         self.workers.entry(label.to_owned()).or_insert(worker);
     }
 
@@ -221,7 +229,8 @@ impl Account {
             unsynced: labels(&|worker| worker.unsynced),
             histories_lost: self.histories_lost,
             halts: self.halts(workload),
-            slowdown: self.faults.iter().filter_map(|fault| fault.applied.factor).fold(1.0, f64::max),
+            slowdown: self.faults.iter().filter_map(|fault| fault.applied.factor).fold(1.0, f64::max)
+                * workload.map_or(1.0, |workload| workload.fleet.worst_slowdown()),
             healthy: wanted.map(|(label, worker)| (label.clone(), self.healthy_spans(worker))).collect(),
             state_bytes: workload.map_or(0, |workload| workload.model.state_bytes()),
             faults: known().map(|(label, worker)| (label.clone(), self.fault_times(worker))).collect(),

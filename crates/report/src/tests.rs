@@ -71,6 +71,14 @@ fn a_runtime_that_costs_nothing_scores_one() {
 }
 
 #[test]
+fn a_slow_host_counts_at_its_speed_and_is_healthy() {
+    let slowdowns = [(-1.0, r#""slowdown","host":"h1","factor":2"#), (10.0, r#""slowdown","host":"h1","factor":4"#)];
+    let scores = score(&slowdowns, every_half_second(0.0, 0.0, 1).chain(every_half_second(0.5, 20.0, 2)));
+    // 20 + 5 + 2.5 worker-seconds could have given 55 batches, and `a` alone gave 40.
+    assert_eq!((scores.goodput, scores.healthy_removed), (Some(0.727), 1));
+}
+
+#[test]
 fn a_pause_costs_its_stall_and_the_late_return() {
     let commits =
         every_half_second(0.0, 5.0, 1).chain(every_half_second(6.0, 16.0, 2)).chain(every_half_second(16.5, 20.0, 3));

@@ -48,6 +48,11 @@ pub enum Event {
         host: String,
         machine: u32,
     },
+    /// From now on, compute takes `factor` times as long on this host. That is no fault.
+    Slowdown {
+        host: String,
+        factor: f64,
+    },
     /// Its process exists.
     Started {
         label: String,

@@ -56,6 +56,12 @@ pub struct Fleet {
     /// The size of each worker's group, also cycled over the hosts. Without any, workers are plain.
     #[serde(default, deserialize_with = "parse::one_or_many", skip_serializing_if = "Vec::is_empty")]
     pub processes_per_worker: Vec<u32>,
+    /// How many times as long compute takes on each host, cycled over the hosts as they arrive. A slow host is healthy.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub slowdowns: Vec<f64>,
+    /// Each host's slowdown swings by this part of itself to either side, once in so many seconds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drift: Option<[f64; 2]>,
     #[serde(default = "one")]
     pub coordinators: u32,
     // Puts a store, and its faults, into the drill. It is off because a job has no store by default. Turn it on to
@@ -82,6 +88,21 @@ impl Fleet {
     /// How many processes each worker of that host has.
     pub fn processes_on(&self, index: u32) -> u32 {
         self.processes_per_worker.iter().copied().cycle().nth(index as usize).unwrap_or(1)
+    }
+
+    /// How many times as long compute takes on the `index`th host to arrive, at this time. `None` if all hosts are alike.
+    pub fn slowdown(&self, index: u32, at_s: f64) -> Option<f64> {
+        // The golden ratio spreads the phases evenly, however many hosts there are.
+        let phase = f64::from(index) * 0.618_034;
+        let swing =
+            self.drift.map(|[by, period_s]| 1.0 + by * (std::f64::consts::TAU * (at_s / period_s + phase)).sin());
+        let own = self.slowdowns.iter().copied().cycle().nth(index as usize);
+        own.into_iter().chain(swing).reduce(|own, swing| own * swing)
+    }
+
+    /// The most that [`Self::slowdown`] can be, and at least 1.
+    pub fn worst_slowdown(&self) -> f64 {
+        self.slowdowns.iter().copied().fold(1.0, f64::max) * (1.0 + self.drift.map_or(0.0, |[by, _]| by))
     }
 
     pub fn has_groups(&self) -> bool {

@@ -76,6 +76,16 @@ impl Workload {
             (odd_host, "fleet.workers_per_host", "must be from 1 to 4,096, or a list of such numbers"),
             (odd_group, "fleet.processes_per_worker", "must be from 1 to 64, or a list of such numbers"),
             (uneven_batch, "fleet.processes_per_worker", "must divide `step.samples_per_worker`"),
+            (
+                fleet.slowdowns.iter().any(|factor| !(0.01..=100.0).contains(factor)),
+                "fleet.slowdowns",
+                "each must be from 0.01 to 100",
+            ),
+            (
+                !fleet.drift.is_none_or(|[by, period_s]| (0.0..=0.9).contains(&by) && period_s >= 1.0),
+                "fleet.drift",
+                "must be [a part from 0 to 0.9, a period of at least 1 s]",
+            ),
             (!(1..=15).contains(&fleet.coordinators), "fleet.coordinators", "must be from 1 to 15"),
             (fleet.store_ms.is_some() && !fleet.store, "fleet.store_ms", "it needs `fleet.store` to be true"),
             (!fleet.store_ms.is_none_or(is_delay), "fleet.store_ms", "must be [median, 99th percentile], or [0, 0]"),

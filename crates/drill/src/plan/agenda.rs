@@ -33,7 +33,11 @@ enum Chore {
     Undo(Turn),
     Remember(Turn),
     Strike(usize),
+    Drift,
 }
+
+/// The seconds between two changes of drifting speeds.
+const DRIFT_EVERY_S: f64 = 1.0;
 
 enum Draw {
     Ready(Vec<Victim>),
@@ -91,9 +95,10 @@ impl Agenda {
         let copies = rules.iter().flat_map(|rule| {
             rule.turns.iter().filter_map(|due| Some((due.at - rule.fault.age_s?, Chore::Remember(due.turn))))
         });
+        let drift = workload.fleet.drift.map(|_| (DRIFT_EVERY_S, Chore::Drift));
         Ok(Self {
             world,
-            chores: copies.filter(|&(at, _)| at >= 0.0).collect(),
+            chores: copies.filter(|&(at, _)| at >= 0.0).chain(drift).collect(),
             rules,
             promised: BTreeMap::new(),
             leaders: Leaders::default(),
@@ -227,11 +232,13 @@ impl Agenda {
             let outcome = match chore {
                 Chore::Undo(turn) => Ok(self.undo(turn)),
                 Chore::Remember(turn) => Ok(self.remember(turn)),
+                Chore::Drift => Ok(self.world.drift_to(at)),
                 Chore::Strike(index) => self.strike(index, at, now, moments)?,
             };
             Some((at, chore, outcome))
         })?;
         self.chores.retain(|&(_, other)| other != chore);
+        self.chores.extend((chore == Chore::Drift).then_some((at + DRIFT_EVERY_S, chore)));
         self.clock = self.clock.max(at);
         Some(outcome)
     }

@@ -88,6 +88,7 @@ impl World {
         for (index, seat) in self.seats.iter().enumerate().filter(|(_, seat)| seat.running) {
             let host = Victim { seat: index, slot: None };
             action.orders.push((seat.node, Order::Boot { workers: self.labels(host).len() }));
+            action.events.extend(self.slowdown_event(seat.node));
             for (slot, place) in seat.slots.iter().enumerate() {
                 let Some(label) = place.label.clone() else { continue };
                 action.orders.push((seat.node, Order::Launch { label, factor: self.factor(index, slot) }));
@@ -165,7 +166,7 @@ impl World {
         }
     }
 
-    fn paces(&self, victim: Victim) -> Vec<Order> {
+    pub(super) fn paces(&self, victim: Victim) -> Vec<Order> {
         let slots = self.seats[victim.seat].slots.iter().enumerate();
         let wanted = slots.filter(|(index, _)| victim.slot.is_none_or(|slot| slot == *index));
         wanted

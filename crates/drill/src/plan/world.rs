@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use instep_workload::events::Event;
 use instep_workload::{Do, Fault, Fleet, Target};
 
 use super::{Action, Node, Order, Turn};
@@ -51,6 +52,8 @@ pub struct World {
     pub blows: BTreeMap<Turn, Blow>,
     fleet: Fleet,
     serials: u32,
+    /// The time up to which the hosts' speeds have drifted.
+    drifted_s: f64,
     /// Keeps labels unique when a machine starts its share of the drill a second time.
     label_suffix: String,
 }
@@ -63,6 +66,7 @@ impl World {
             blows: BTreeMap::new(),
             fleet: fleet.clone(),
             serials: 0,
+            drifted_s: 0.0,
             label_suffix: label_suffix.to_owned(),
         };
         for _ in 0..hosts {
@@ -135,10 +139,33 @@ impl World {
         victim.slot.and_then(|slot| seat.slots[slot].label.clone()).unwrap_or_else(|| seat.node.to_string())
     }
 
-    /// How much longer compute takes for a worker: its own `slow` times its host's `slow` or `throttle`.
+    /// How much longer compute takes for a worker: its own `slow`, times its host's slowdown and `slow` or `throttle`.
     pub fn factor(&self, seat: usize, slot: usize) -> f64 {
         let seat = &self.seats[seat];
-        seat.faults.iter().chain(&seat.slots[slot].fault).filter_map(|turn| self.blows[turn].fault.factor).product()
+        let faults = seat.faults.iter().chain(&seat.slots[slot].fault);
+        faults.filter_map(|turn| self.blows[turn].fault.factor).chain(self.slowdown(seat.node)).product()
+    }
+
+    fn slowdown(&self, node: Node) -> Option<f64> {
+        let Node::Host { serial, .. } = node else { return None };
+        self.fleet.slowdown(serial, self.drifted_s)
+    }
+
+    /// The record of a host's slowdown, if it has one.
+    pub fn slowdown_event(&self, node: Node) -> Option<(Node, Event)> {
+        Some((node, Event::Slowdown { host: node.to_string(), factor: self.slowdown(node)? }))
+    }
+
+    /// Gives every running host the speed that it has at this time.
+    pub fn drift_to(&mut self, at_s: f64) -> Action {
+        self.drifted_s = at_s;
+        let mut action = Action::default();
+        for host in self.places(Target::Host).into_iter().filter(|host| self.seats[host.seat].running) {
+            let node = self.seats[host.seat].node;
+            action.orders.extend(self.paces(host).into_iter().map(|order| (node, order)));
+            action.events.extend(self.slowdown_event(node));
+        }
+        action
     }
 
     fn keeps_down(&self, turn: &Turn) -> bool {
@@ -162,6 +189,7 @@ impl World {
         if !seat.running {
             (seat.running, seat.empty) = (true, false);
             action.orders.push((node, Order::Boot { workers: vacant.len() }));
+            action.events.extend(self.slowdown_event(node));
         }
         let launch = |slot: usize| {
             let factor = self.factor(index, slot);
