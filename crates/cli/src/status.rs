@@ -95,6 +95,9 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
     let most = status.max_workers.map(|most| format!(", at most {most}")).unwrap_or_default();
     let (members, learners) = (count(status.members.len(), "member"), count(status.learners.len(), "learner"));
     row("workers", format!("{members} (at least {}{most}) and {learners}", status.min_workers));
+    if let Some(text) = shares(status) {
+        row("shares", text);
+    }
     if let Some(text) = learners::summary(status) {
         row("catching up", text);
     }
@@ -127,6 +130,20 @@ fn summary(status: &Status, figures: Option<&Figures>) -> Vec<[String; 2]> {
         row("page", page.clone());
     }
     rows
+}
+
+/// The least and the most samples that a host gets for each of its members, if shares follow speed.
+fn shares(status: &Status) -> Option<String> {
+    let each = |host: &HostStatus| {
+        let members = host.workers.iter().filter(|(worker, _)| status.members.contains(worker)).count();
+        Some((host.share?.checked_div(members as u64)?, host.name.clone()))
+    };
+    let shares = Vec::from_iter(status.hosts.iter().filter_map(each));
+    let ((least, slowest), (most, quickest)) = (shares.iter().min()?, shares.iter().max()?);
+    Some(match most - least {
+        0 => format!("by speed, {} for each member", count(*most as usize, "sample")),
+        _ => format!("by speed, from {least} for each member of {slowest} to {most} samples for each of {quickest}"),
+    })
 }
 
 fn hosts(status: &Status) -> String {
@@ -177,6 +194,7 @@ fn activity(host: &HostStatus) -> String {
     });
     doing
         .chain(host.workers.is_empty().then(|| "none".into()))
+        .chain(host.share.map(|samples| format!("{} a step", count(samples as usize, "sample"))))
         .chain(host.catching_up.as_ref().map(learners::of_host))
         .chain(silence)
         .chain(disk)

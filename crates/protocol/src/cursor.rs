@@ -116,11 +116,6 @@ impl Pace {
         quotas
     }
 
-    /// The most samples that one of so many members gets of a global batch.
-    pub fn largest_share(&self, members: usize) -> Option<u64> {
-        self.global_batch.and_then(|_| self.quotas(&vec![0; members], None).into_iter().max())
-    }
-
     fn even_quotas(&self, batches: &[u64], left: Option<u64>) -> Vec<u64> {
         let members = batches.len() as u64;
         let share = |total: u64, rank: u64| total / members + u64::from(rank < total % members);

@@ -62,6 +62,12 @@ impl Pace {
         self.global_batch.unwrap_or(0).min(left.unwrap_or(u64::MAX))
     }
 
+    /// The most work that one of the members with these costs gets of a global batch: its samples times its cost.
+    pub fn longest_work(&self, costs: &[Cost]) -> Option<f64> {
+        let shares = self.global_batch.map(|_| self.shares(costs, None))?;
+        shares.into_iter().zip(costs).map(|(share, cost)| share as f64 * f64::from(*cost)).reduce(f64::max)
+    }
+
     /// Like [`Self::quotas`], for the first attempt at a step whose members have these costs.
     pub fn shares(&self, costs: &[Cost], left: Option<u64>) -> Vec<u64> {
         let units = self.step_samples(left).div_ceil(self.unit());

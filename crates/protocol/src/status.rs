@@ -153,6 +153,8 @@ pub struct HostStatus {
     /// Its network is too slow, which keeps its workers out of the job.
     pub thin_line: Option<crate::message::ThinLine>,
     pub workers: Vec<(String, WorkerState)>,
+    /// Its members' samples in each step, if shares follow speed.
+    pub share: Option<u64>,
     pub catching_up: Option<CatchingUp>,
     pub network: NetworkCounts,
 }

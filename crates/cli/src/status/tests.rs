@@ -19,6 +19,7 @@ fn fleet(hosts: usize, each: usize) -> Status {
         has_notice: false,
         cannot_reach: Vec::new(),
         thin_line: None,
+        share: None,
         network: Default::default(),
         workers: (1..=each).map(|serial| (format!("{host:016x}.{serial}"), WorkerState::Waiting)).collect(),
     };
@@ -62,6 +63,15 @@ fn fleet(hosts: usize, each: usize) -> Status {
 #[test]
 fn a_small_job_that_is_well() {
     insta::assert_snapshot!(screen(&fleet(2, 4)));
+}
+
+#[test]
+fn an_additive_job_shows_its_shares() {
+    let mut status = fleet(2, 4);
+    (status.hosts[0].share, status.hosts[1].share) = (Some(48), Some(16));
+    let screen = screen(&status);
+    assert!(screen.contains("by speed, from 4 for each member of spot-1 to 12 samples for each of spot-0"), "{screen}");
+    assert!(screen.contains("4 waiting, 48 samples a step"), "{screen}");
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +65,8 @@ pub struct Closing {
     pub finishes: Finishes,
     /// From one host in each attempt.
     pub profile: Option<StepProfile>,
+    /// In an additive job, how long each member has worked on the step, in rank order.
+    pub work_times: Vec<Duration>,
 }
 
 /// How a host's links are doing in the open attempt. It replaces that host's last report.

@@ -78,11 +78,12 @@ function grid(status) {
   element.classList.toggle("named", hosts.length <= 160);
 
   const block = (host) => {
-    const about = `${host.name} at ${host.address}${host.disk_failing ? ", whose disk is failing" : ""}`;
+    const share = host.share === null ? "" : `, with ${number(host.share)} samples a step`;
+    const about = `${host.name} at ${host.address}${share}${host.disk_failing ? ", whose disk is failing" : ""}`;
     const cell = ([worker, state]) =>
       html("i", { style: `background: var(--${state})`, title: `${ranks.get(worker) ?? ""}${worker}: ${state}\n${about}` });
     const attributes = { class: host.disk_failing ? "host failing" : "host", title: about };
-    return html("div", attributes, html("span", {}, host.name), html("div", {}, ...host.workers.map(cell)));
+    return html("div", attributes, html("span", {}, share ? `${host.name}: ${number(host.share)}` : host.name), html("div", {}, ...host.workers.map(cell)));
   };
   show("grid", ...hosts.map(block));
   show("fleet-size", `${number(workers.length)} on ${number(hosts.length)}`);

@@ -83,6 +83,9 @@ impl Leader {
         }
         if let Some(proposal) = self.detector.losses(cx, self.census) {
             self.retry_policy.handle_losses(cx, &proposal, &self.culprits);
+            if let Some(negotiation) = &self.negotiation {
+                self.shares.handle_losses(&cx.job, &proposal, cx.since(negotiation.opened()));
+            }
             early_leavers::keep_offer(cx, &proposal);
             if failure_detector::is_takeover(cx, &proposal) {
                 cx.send_to_all(ToHost::Progress);
@@ -213,16 +216,19 @@ impl Leader {
         self.detector.forgive_lateness(cx);
         self.detector.add_dead(cx, &mut proposal);
         if !ending {
-            self.detector.add_stragglers(cx, &mut proposal);
+            if !negotiation.may_be_partial() {
+                self.detector.add_stragglers(cx, &mut proposal);
+            }
             self.thin_lines.add_thin(cx, &mut self.detector, &mut proposal);
         }
         let proposal = self.admission.at_commit(cx, &self.detector, proposal, ending);
+        let costs = self.shares.end_step(cx, negotiation, proposal.as_ref());
         Some(Body::Agree {
             step,
             proposal,
             listeners: admission::listeners(cx),
             typical_ms: self.timing.typical_ms(cx),
-            costs: None,
+            costs,
         })
     }
 

@@ -34,7 +34,8 @@ impl Leader {
                     self.planner.learn(cx, &mut self.catalogue, negotiation.take_observation());
                 }
                 self.timing.handle_agreed(cx, step, self.negotiation.as_mut());
-                if let Some(trace) = self.timing.traces.newest().filter(|trace| trace.step == step.step) {
+                let is_whole = !self.negotiation.as_ref().is_some_and(Negotiation::may_be_partial);
+                if let Some(trace) = self.timing.traces.newest().filter(|trace| trace.step == step.step && is_whole) {
                     self.thin_lines.handle_step(cx, trace, step.bytes());
                 }
                 self.culprits.handle_commit();

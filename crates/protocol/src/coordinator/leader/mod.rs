@@ -36,6 +36,7 @@ use super::step::negotiation::Negotiation;
 use super::step::non_finite::NonFiniteSteps;
 use super::step::planner::Planner;
 use super::step::retry_policy::RetryPolicy;
+use super::step::shares::Shares;
 use super::step::timing::Timing;
 use crate::catalogue::Catalogue;
 use crate::clock::ms;
@@ -76,6 +77,7 @@ pub struct Leader {
     non_finite: NonFiniteSteps,
     evaluations: Evaluations,
     pub timing: Timing,
+    shares: Shares,
     last_chores: Time,
     archive_copies: ArchiveCopies,
 }
@@ -109,6 +111,7 @@ impl Leader {
             non_finite: NonFiniteSteps::default(),
             evaluations: Evaluations::default(),
             timing: Timing::new(cx.now),
+            shares: Shares::default(),
             last_chores: Time::ZERO,
             archive_copies: ArchiveCopies::default(),
         }

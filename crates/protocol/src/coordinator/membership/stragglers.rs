@@ -10,6 +10,7 @@ use crate::WorkerId;
 use crate::clock::ms;
 use crate::cursor::Pace;
 use crate::removal::RemovalCause;
+use crate::shares::Cost;
 
 /// A small job may have members with different duties, and can spare none.
 const LEAST_MEMBERS: usize = 16;
@@ -25,6 +26,7 @@ const HABIT: (u32, Duration) = (2, ms(900));
 pub struct Runner {
     pub worker: WorkerId,
     pub samples: u64,
+    pub cost: Cost,
     /// It was removed for being slow, and has only just returned. One that has kept up since may only have had a hiccup.
     pub known: bool,
 }
@@ -76,6 +78,11 @@ impl Stragglers {
         self.at_work.insert(worker, into_attempt);
     }
 
+    /// This member's time in the open attempt is not held against it.
+    pub fn excuse(&mut self, worker: WorkerId) {
+        self.at_work.remove(&worker);
+    }
+
     /// Ends a step, in which most of `members` (by rank) were done after `most`.
     pub fn judge(&mut self, members: &[Runner], most: Duration, pace: Pace) -> Option<Laggards> {
         let (at_work, habits) = (std::mem::take(&mut self.at_work), std::mem::take(&mut self.habits));
@@ -97,9 +104,12 @@ impl Stragglers {
             (runners.iter().map(|runner| runner.samples as f64).sum::<f64>(), slowest.unwrap_or(most).max(most))
         };
         let ((ours, our_time), (theirs, their_time)) = (effort(&rest), effort(&slow));
-        let samples_in_our_time = match pace.largest_share(rest.len()) {
-            // The rest would get the samples of those who leave, and the step would last as long as its largest hand.
-            Some(share) => (ours + theirs) * rest.iter().map(|runner| runner.samples).max()? as f64 / share as f64,
+        let samples_in_our_time = match pace.longest_work(&Vec::from_iter(rest.iter().map(|runner| runner.cost))) {
+            // The rest would get the samples of those who leave, and the step would last as long as the longest work.
+            Some(longest) => {
+                let work = rest.iter().map(|runner| runner.samples as f64 * f64::from(runner.cost));
+                (ours + theirs) * work.reduce(f64::max)? / longest
+            }
             None => ours,
         };
         let share = samples_in_our_time / (ours + theirs);
@@ -119,7 +129,7 @@ mod tests {
     fn run(count: u32, slow: impl Fn(u32) -> Vec<(u32, u64)>) -> Option<(u32, Vec<u32>)> {
         let worker = |serial| WorkerId { host: HostId::default(), serial };
         let members: Vec<_> =
-            (0..count).map(|rank| Runner { worker: worker(rank), samples: 8, known: false }).collect();
+            (0..count).map(|rank| Runner { worker: worker(rank), samples: 8, cost: 1, known: false }).collect();
         let mut stragglers = Stragglers::default();
         (1..100).find_map(|step| {
             slow(step).into_iter().for_each(|(rank, time)| stragglers.handle_at_work(worker(rank), ms(time)));
@@ -139,7 +149,7 @@ mod tests {
             let pace = Pace { global_batch: Some(23 * 4 + samples), micro_batch: Some(4), limit: None };
             let worker = |serial| WorkerId { host: HostId::default(), serial };
             let mut members =
-                Vec::from_iter((0..24).map(|rank| Runner { worker: worker(rank), samples: 4, known: true }));
+                Vec::from_iter((0..24).map(|rank| Runner { worker: worker(rank), samples: 4, cost: 1, known: true }));
             members[1].samples = samples;
             let mut stragglers = Stragglers::default();
             stragglers.handle_at_work(worker(1), ms(time));

@@ -193,9 +193,15 @@ impl ThinLines {
         // The slowest lines of a wide fleet lie close together, and the next would set the pace.
         let next_rate = tested.iter().map(|(rate, _)| *rate).find(|rate| *rate > limit && unasked > 0);
         // Under a global batch the rest get more work, and otherwise the step gets fewer samples.
-        let (work, samples) = match cx.job.pace.largest_share(staying).zip(cx.job.pace.largest_share(staying + leaving))
-        {
-            Some((after, before)) => (step.work.mul_f64(after as f64 / before.max(1) as f64), staying + leaving),
+        let longest_work = |without: &[&(LineRate, &HostMembers)]| {
+            let is_gone = |it: &crate::WorkerId| {
+                proposal.leave.contains(it) || without.iter().any(|(_, members)| members.host.id == it.host)
+            };
+            let costs = membership.workers().zip(cx.job.costs_by_rank()).filter(|(worker, _)| !is_gone(worker));
+            cx.job.pace.longest_work(&Vec::from_iter(costs.map(|(_, cost)| cost)))
+        };
+        let (work, samples) = match longest_work(&thin).zip(longest_work(&[])) {
+            Some((after, before)) => (step.work.mul_f64(after / before.max(1.0)), staying + leaving),
             None => (step.work, staying),
         };
         let (without, share) =

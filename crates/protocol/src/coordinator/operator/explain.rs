@@ -376,6 +376,7 @@ fn survives(cx: &Context, protection: Protection) -> String {
 }
 
 fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
+    let shares = cx.job.shares_by_host();
     let host = |peer: &crate::coordinator::shared::fleet::Peer| {
         let (info, roster) = (peer.info(), peer.roster.clone().unwrap_or_default());
         let crew = cx.job.membership.host(info.id);
@@ -402,6 +403,7 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             catching_up: peer.beat.catching_up.filter(|_| cx.fleet.is_heard(cx.now, info.id)),
             cannot_reach: cannot_reach(cx, leader, info.id),
             thin_line: peer.beat.thin_line,
+            share: shares.get(&info.id).copied(),
             network: NetworkCounts {
                 messages: peer.activity.moved()[Flow::Messages],
                 handshakes: peer.activity.moved()[Flow::Handshakes],

@@ -22,7 +22,16 @@ pub fn warnings(cx: &Context, leader: &LeaderView) -> Vec<String> {
         warnings.push(format!("{place} part of the kept step {steps}, which only a host with a copy can bring back"));
     }
     warnings.extend(long_outside_loops(cx));
+    warnings.extend(partly_additive(cx));
     warnings
+}
+
+fn partly_additive(cx: &Context) -> Option<String> {
+    let membership = &cx.job.membership;
+    membership.members().find(|member| member.additive)?;
+    let others = membership.hosts.iter().filter(|crew| crew.members.iter().any(|member| !member.additive));
+    let hosts = some_of(others.map(|crew| &*crew.host.name))?;
+    Some(format!("shares stay even until the workers on {hosts} also join with `additive=True`"))
 }
 
 fn long_outside_loops(cx: &Context) -> Option<String> {

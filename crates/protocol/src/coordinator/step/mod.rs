@@ -2,6 +2,7 @@
 
 pub mod aborts;
 pub mod culprits;
+mod estimate;
 pub mod evaluations;
 pub mod failing_samples;
 pub mod fusion_queue;
@@ -10,4 +11,5 @@ pub mod negotiation;
 pub mod non_finite;
 pub mod planner;
 pub mod retry_policy;
+pub mod shares;
 pub mod timing;

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -13,7 +14,7 @@ use crate::catalogue::Catalogue;
 use crate::coordinator::Context;
 use crate::coordinator::integrity::newest_hash::AgreedHash;
 use crate::coordinator::integrity::result_hash::ResultHashes;
-use crate::membership::Membership;
+use crate::membership::{HostMembers, Membership};
 use crate::message::{Cadence, Gradients, Progress, ToHost};
 use crate::non_finite::UndoRule;
 use crate::piece::SHARD_BYTES;
@@ -79,6 +80,8 @@ pub struct Negotiation {
     trace: Trace,
     pub membership: Arc<Membership>,
     pub samples: u64,
+    pub is_first_attempt: bool,
+    work_times: FxHashMap<HostId, Vec<Duration>>,
 }
 
 impl Negotiation {
@@ -121,6 +124,8 @@ impl Negotiation {
             trace: Trace { epoch: cx.job.epoch(), opened: cx.now, rounds: traces, ..Trace::default() },
             membership: cx.job.membership.clone(),
             samples: cx.job.assignment.total(),
+            is_first_attempt,
+            work_times: FxHashMap::default(),
         }
     }
 
@@ -152,6 +157,7 @@ impl Negotiation {
             self.seats.entry(host).or_default().closed = true;
             self.observation.profile = closing.profile.or(self.observation.profile.take());
             self.closed += 1;
+            self.work_times.insert(host, closing.work_times);
             self.audit.merge(closing.audit);
             self.finishes.merge(closing.finishes);
             self.leaving.extend(closing.leaving.into_iter().map(|serial| WorkerId { host, serial }));
@@ -349,6 +355,24 @@ impl Negotiation {
         if result_hashes.has_believed(&cx.job) && self.finding.is_some() {
             self.finding = Some(result_hashes.judge(cx, &self.audit));
         }
+    }
+
+    /// How long each member of an additive job has worked on the step, by rank. Zero if that is not known.
+    pub fn work_times(&self) -> Vec<Duration> {
+        let of_crew = |crew: &HostMembers| {
+            let reported = self.work_times.get(&crew.host.id).into_iter().flatten().copied();
+            reported.chain(std::iter::repeat(Duration::ZERO)).take(crew.members.len())
+        };
+        self.membership.hosts.iter().flat_map(of_crew).collect()
+    }
+
+    /// Whether its members may have done most of their work in an earlier attempt, so that its times say little.
+    pub fn may_be_partial(&self) -> bool {
+        !self.is_first_attempt && self.membership.is_additive()
+    }
+
+    pub fn opened(&self) -> Time {
+        self.trace.opened
     }
 
     pub fn take_leaving(&mut self) -> BTreeSet<WorkerId> {

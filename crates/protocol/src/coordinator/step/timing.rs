@@ -45,11 +45,16 @@ impl Timing {
     }
 
     pub fn typical_ms(&self, cx: &Context) -> u32 {
-        let took =
-            |step: &StepTimes| (step.compute_ms + step.straggle_ms + step.exchange_ms + step.ledger_ms).ceil() as u32;
-        let mut recent: Vec<u32> = self.steps.iter().rev().take(TYPICAL_OF.1).map(took).collect();
-        recent.sort_unstable();
-        if recent.len() < TYPICAL_OF.0 { cx.job.typical_ms } else { recent[recent.len() / 2].max(1) }
+        let last_attempt = |step: &StepTimes| step.compute_ms + step.straggle_ms + step.exchange_ms + step.ledger_ms;
+        let recent = || self.steps.iter().rev().take(TYPICAL_OF.1);
+        let typical = if cx.job.is_additive() {
+            // The last attempt at a repeated step has only a part of the work. Such steps count, whole, only if few others are left.
+            median(recent().filter(|step| step.void_ms == 0.0).map(last_attempt))
+                .or_else(|| median(recent().map(|step| step.void_ms + last_attempt(step))))
+        } else {
+            median(recent().map(last_attempt))
+        };
+        typical.unwrap_or(cx.job.typical_ms)
     }
 
     pub fn handle_agreed(&mut self, cx: &mut Context, step: &AgreedStep, negotiation: Option<&mut Negotiation>) {
@@ -89,4 +94,11 @@ impl Timing {
         }
         self.traces.push(trace, membership.clone());
     }
+}
+
+/// In whole milliseconds, if there are enough times.
+fn median(times_ms: impl Iterator<Item = f64>) -> Option<u32> {
+    let mut times = Vec::from_iter(times_ms.map(|time| time.ceil() as u32));
+    times.sort_unstable();
+    (times.len() >= TYPICAL_OF.0).then(|| times[times.len() / 2].max(1))
 }

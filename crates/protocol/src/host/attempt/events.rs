@@ -32,6 +32,7 @@ impl Host {
         let has_device = |serial| self.workers.get(&serial).is_some_and(Worker::has_device);
         let over = std::mem::replace(&mut self.attempt, Attempt::begin(&mut self.cx, schedule, has_device));
         if let Some(over) = over {
+            self.attempt.iter_mut().for_each(|next| next.count_work_in(self.cx.now, &over));
             self.give_verdicts(&over);
         }
         self.expected_peers.follow(&mut self.cx);

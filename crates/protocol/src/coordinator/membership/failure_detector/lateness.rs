@@ -17,10 +17,13 @@ use crate::coordinator::shared::members::Census;
 use crate::cursor::Samples;
 use crate::membership::{HostMembers, Proposal};
 use crate::removal::RemovalCause;
+use crate::shares::Cost;
 use crate::{Step, Time, WorkerId, notice};
 
 /// Whoever is dealt the samples of a late member gets this many more doublings of its limit, since they may be the cause.
 const DOUBLINGS_FOR_SAMPLES: u32 = 2;
+/// A joiner of an additive job gets this many, since its first share is dealt before its speed is known.
+const DOUBLINGS_FOR_A_GUESS: u32 = 2;
 /// The longest that the job waits for its last veteran to replay a disputed step.
 const LONGEST_REPLAY: Duration = ms(300_000);
 /// How long before its `timeout` a member without samples takes over, unless that is over a quarter of it.
@@ -109,6 +112,8 @@ impl LateMembers {
 
     /// How long a member may keep the others waiting, given the usual limit and the doublings that its own past has earned.
     fn allowed(&self, cx: &Context, worker: WorkerId, limit: Duration, doublings: u32) -> Duration {
+        let is_share_a_guess = cx.job.newcomers.contains(&worker) && cx.job.could_get_less(worker);
+        let doublings = doublings.max(if is_share_a_guess { DOUBLINGS_FOR_A_GUESS } else { 0 });
         // A worker that needs ever longer looks like one that needs a little more. A single long task, such as a compilation,
         // ends while it is out.
         let for_its_past = (limit * (1 << doublings)).min((lateness(cx) * RETURNING.0).max(RETURNING.1));
@@ -130,11 +135,16 @@ impl LateMembers {
     /// Members that the job is quicker without, asked once for each commit.
     pub fn add_stragglers(&mut self, cx: &Context, reputations: &mut Reputations, proposal: &mut Proposal) {
         let job = &cx.job;
-        let runner = |(worker, hand): (WorkerId, &Samples)| {
+        let runner = |((worker, hand), cost): ((WorkerId, &Samples), Cost)| {
             let known = reputations.get(worker).is_some_and(Reputation::is_on_trial);
-            Runner { worker, samples: hand.len(), known }
+            Runner { worker, samples: hand.len(), cost, known }
         };
-        let members: Vec<Runner> = job.membership.workers().zip(job.assignment.by_rank.iter()).map(runner).collect();
+        let members: Vec<Runner> =
+            job.membership.workers().zip(&job.assignment.by_rank).zip(job.costs_by_rank()).map(runner).collect();
+        if job.is_additive() {
+            // A smaller share is the remedy for these.
+            members.iter().filter(|it| it.samples > job.pace.unit()).for_each(|it| self.stragglers.excuse(it.worker));
+        }
         let most = self.most_waiting_since.unwrap_or(cx.now).saturating_sub(self.opened);
         let spare = members.len().saturating_sub(proposal.leave.len() + job.min_members());
         // Those who wait for a step's commit begin the next one after those who advance, however quick they are.
