@@ -25,6 +25,7 @@ mod processor;
 mod progress;
 mod scenario;
 pub mod script;
+mod speeds;
 mod storage;
 mod sweep;
 mod waits;

@@ -13,6 +13,7 @@ use instep_protocol::membership::Limits;
 use instep_reduce::{Striping, Tuning};
 
 use crate::nemesis::Fault;
+use crate::speeds::Speeds;
 use crate::world::ms;
 
 /// The longest fault of all. It outlasts every timeout in the protocol.
@@ -124,11 +125,13 @@ pub struct Scenario {
     pub copies: u32,
     pub limits: Limits,
     pub pace: Pace,
+    pub additive: bool,
     pub until: Option<Step>,
     /// The program has two loops, and the first ends at this step.
     pub first_loop: Option<Step>,
 
     pub compute: Duration,
+    pub speeds: Speeds,
     pub latency: Duration,
     pub tuning: Tuning,
     pub lanes: u16,
@@ -237,9 +240,11 @@ impl Scenario {
             copies: pick(rng, &[1, 2, 2, 3, 3, 3]),
             limits: Limits { min_workers, max_workers },
             pace: Pace { global_batch, limit, micro_batch: None },
+            additive: false,
             until: (ending == 1).then_some(Step(steps)),
             first_loop: (steps % 5 == 3).then_some(Step(steps / 2)),
             compute,
+            speeds: Speeds::default(),
             latency: Duration::from_micros(if marathon { 200 } else { pick(rng, &[200, 1_000, 4_000]) }),
             zones: if steps % 7 < 5 { 1 } else { steps as usize % 7 - 3 },
             grouping: match if has_delegates { 1 } else { steps % 4 } {

@@ -7,6 +7,18 @@ use crate::nemesis::Reach;
 use crate::worker::{Loop, Mistake, Whim};
 
 impl Script {
+    /// From now on, compute takes so many times as long on this host. The job must be additive.
+    pub fn set_slowdown(&mut self, host: usize, factor: f64) {
+        let slowdowns = &mut self.cluster.world.scenario.speeds.slowdowns;
+        slowdowns.resize(slowdowns.len().max(host + 1), 1.0);
+        slowdowns[host] = factor;
+    }
+
+    /// Whether the workers that start from now on join with `additive=True`.
+    pub fn set_additive(&mut self, additive: bool) {
+        self.cluster.world.scenario.additive = additive;
+    }
+
     /// Every worker calls `flush` after each of its attempts from now on.
     pub fn make_all_flush(&mut self) {
         self.cluster.world.finishing.flush_one_in = Some(1);

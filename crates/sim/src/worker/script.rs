@@ -4,10 +4,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_protocol::Step;
 use instep_protocol::local::AttemptStart;
 use instep_protocol::saved::part_hash;
 use instep_protocol::tensor::{DType, Key, Op, Signature};
+use instep_protocol::worker::LocalAttempt;
+use instep_protocol::{Step, WorkerId};
 
 use crate::world::{Pid, World};
 
@@ -112,6 +113,18 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
     }
     script.extend(last_look.into_iter().chain([Move::Finish]));
     script
+}
+
+/// In an additive job, compute takes a time that follows the worker's samples and its machine's speed.
+pub fn follow_speed(script: &mut VecDeque<Move>, world: &World, worker: WorkerId, attempt: &LocalAttempt<Bytes>) {
+    let start = attempt.start();
+    let even_shares = (start.samples.len() * attempt.members().len() as u64) as f64 / start.total_samples.max(1) as f64;
+    let slowdown = world.scenario.speeds.slowdown(world.homes[worker.host.boot as Pid], world.now);
+    for next in script.iter_mut().filter(|_| world.scenario.additive) {
+        if let Move::Compute(time) = next {
+            *time = time.mul_f64(even_shares.min(2.0) * slowdown);
+        }
+    }
 }
 
 /// A round of 256 KiB shortly before the end of the compute, which varies by 2%, and the last round of as much.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 /// So many measurements are remembered. More would lag behind a drift, and fewer would follow noise.
 const REMEMBERED: usize = 9;
-/// The time has jumped if two in a row lie this far beyond all that are remembered.
+/// The time has jumped if two in a row lie this far beyond all that are remembered, on top of half their range.
 const JUMP: f64 = 1.05;
 
 /// The last measurements, oldest first.
@@ -18,9 +18,10 @@ impl Estimate {
 
     pub fn add(&mut self, seconds: f64) {
         if let Some(&last) = self.0.back().filter(|_| self.0.len() > 1) {
-            let earlier = || self.0.iter().rev().skip(1);
-            let is_slower = earlier().all(|it| last.min(seconds) > it * JUMP);
-            if is_slower || earlier().all(|it| last.max(seconds) * JUMP < *it) {
+            let earlier = || self.0.iter().rev().skip(1).copied();
+            let (least, most) = (earlier().fold(f64::MAX, f64::min), earlier().fold(0.0, f64::max));
+            let margin = JUMP * (most / least).sqrt();
+            if last.min(seconds) > most * margin || last.max(seconds) * margin < least {
                 self.0 = [last].into();
             }
         }
@@ -56,6 +57,6 @@ mod tests {
 
     #[test]
     fn a_member_that_is_always_erratic_keeps_its_median() {
-        assert_eq!(after(&[1.0, 1.5, 0.8, 1.1, 0.9, 1.4, 1.4]), 1.1);
+        assert_eq!(after(&[1.0, 1.5, 0.8, 1.1, 0.9, 1.7, 1.7]), 1.1);
     }
 }
