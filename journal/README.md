@@ -60,7 +60,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Watching the job without slowing it](observability.md)
 - [One authority for what is committed](one-authority.md)
 - [One map of the pieces, and one list of the wanted ones](one-view-of-the-pieces.md)
-- [Fewer passes over a step's bytes](passes.md)
+- [Passes: a survivor keeps its work under a fixed batch](passes.md)
 - [Whom to wait for](patience.md)
 - [Measuring the peers fairly](peers.md)
 - [Shared memory that a GPU has pinned](pinned-memory.md)

@@ -2,12 +2,14 @@
 
 Status: current.
 
+This is about loops without `additive=True`. With that flag, survivors now [add a second pass](passes.md).
+
 ## The problem
 With `batch=`, survivors carry their gradients past a loss, and the lost samples are owed to the next step. With `global_batch=`, the step must still have all its samples.
 So the survivors' shares grow, nothing is carried, and they compute the whole step again. The idea was to keep their gradients, offer each the step once more with only its part of the lost samples,
 and add the two passes up by their weights.
 
-## Why it is not built
+## Why it is not the default
 The runtime sees tensors, and not how they depend on the samples. Two passes can be added up only if each tensor is a sum or a mean over the samples, and the manual promises no such thing of a loop.
 
 | a loop that the manual allows | what two passes would give |

@@ -98,7 +98,14 @@ def report(receipt):
 
 
 with instep.torch.join(
-    model, optimizer, scheduler=scheduler, clip_grad_norm=1.0, on_apply=note_loss, on_commit=report, **sizes
+    model,
+    optimizer,
+    scheduler=scheduler,
+    additive=True,
+    clip_grad_norm=1.0,
+    on_apply=note_loss,
+    on_commit=report,
+    **sizes,
 ) as job:
     sampler = data.sampler(job)
     for step, batch in sampler.steps(DataLoader(data, batch_sampler=sampler), until=args.steps):

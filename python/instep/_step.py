@@ -53,6 +53,7 @@ class Step(_native.Submitter):
         "_refusal",
         "_report",
         "_weight",
+        "kept",
         "number",
         "samples",
     )
@@ -69,6 +70,7 @@ class Step(_native.Submitter):
         callbacks: Callbacks,
         data: DataWatch,
         records: Sequence[str] = (),
+        kept: Sequence[int] = (),
     ) -> None:
         self._data = data
         self._report: OwnReport | None = None
@@ -79,7 +81,9 @@ class Step(_native.Submitter):
         self._weight: float = len(samples)
         self.number = number
         self.samples = samples
-        """This worker's sample positions."""
+        """The sample positions that this worker is to compute."""
+        self.kept = kept
+        """With `additive=True`, the worker's other positions in this step. It has their sum from before a loss."""
 
     def __repr__(self) -> str:
         return f"<instep.Step {self.number}, {len(self.samples)} samples>"

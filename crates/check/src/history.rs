@@ -14,10 +14,11 @@ use instep_workload::{Finish, How};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::recipe::Model;
+use crate::recipe::{Model, Term};
+use crate::samples::Samples;
 
 pub const EXTENSION: &str = "history";
-const MAGIC: &[u8] = b"instep history 2\n";
+const MAGIC: &[u8] = b"instep history 3\n";
 
 /// Sample positions.
 pub type Ranges = Vec<Range<u64>>;
@@ -81,7 +82,7 @@ pub enum Record {
     Imported,
 }
 
-/// A step that the worker took on, written before it submits anything.
+/// A pass over a step that the worker took on, written before it submits anything.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
     pub step: u64,
@@ -89,9 +90,33 @@ pub struct Offer {
     pub depth: u64,
     /// The digest of that state.
     pub state: u64,
-    /// Every byte that it submits follows from this.
+    /// Unless the job is additive, every byte that it submits follows from this.
     pub gradient: u64,
+    /// Those that it computes in this pass.
     pub samples: Ranges,
+    /// Those of earlier passes, whose sum the runtime says that it has kept.
+    pub kept: Ranges,
+}
+
+impl Offer {
+    /// All of the worker's samples in the step.
+    pub(crate) fn hand(&self) -> Samples {
+        Samples::of(&[&self.kept[..], &self.samples].concat())
+    }
+
+    /// What the worker submits in this pass.
+    pub fn pass(&self, model: &Model) -> Term {
+        self.term_of(self.samples.clone(), model)
+    }
+
+    /// What it must then contribute to the step.
+    pub(crate) fn contribution(&self, model: &Model) -> Term {
+        self.term_of(self.hand().ranges().to_vec(), model)
+    }
+
+    fn term_of(&self, samples: Ranges, model: &Model) -> Term {
+        if model.is_additive { Term::Samples { samples, state: self.state } } else { self.gradient.into() }
+    }
 }
 
 /// One call of `apply`, timed at its start. Under [`Finish::Advance`] it says that the step was agreed, and no more.

@@ -84,6 +84,7 @@ pub fn check(histories: &[History], circumstances: &Circumstances) -> Verdict {
     let Some(run) = run::Run::index(histories, circumstances, &mut verdict) else { return verdict };
     rules::agreement::check(&run, &mut verdict);
     rules::conduct::check(&run, &mut verdict);
+    rules::passes::check(&run, &mut verdict);
     let reloads = rules::reloads::check(&run, &mut verdict);
     let contributions = rules::cursor::check(&run, &mut verdict);
     rules::sums::check(&run, &contributions, &mut verdict);

@@ -3,6 +3,10 @@
 //! One number stands for a whole gradient. It gives a pattern of [`PERIOD`] small integers, which every tensor repeats
 //! from a phase of its own. Small integers are exact in every element type and add up exactly in any order, so the mean
 //! of any set of gradients can be worked out to the bit, from the sum of their patterns.
+//!
+//! In an additive job the workers submit sums, and a gradient depends only on the state and the samples. Each sample
+//! position has a pattern, and a run of samples gives the pattern at its end less that at its start. So any passes over
+//! the same samples have the same sum, and that stays small enough to be exact however many samples it has.
 
 use std::ops::Range;
 
@@ -27,12 +31,20 @@ pub struct Model {
     pub seed: u64,
     /// The share of tensors that are left out of a step, in units of 2^-32.
     pub skip: u64,
+    /// The workers join as additive, and submit sums in place of means.
+    pub is_additive: bool,
 }
 
 impl Model {
     pub fn of(workload: &Workload) -> Self {
         let tensors = workload.model.specs().iter().map(|spec| (spec.dtype, spec.elements())).collect();
-        Self { tensors, seed: workload.seed, skip: (workload.step.skip * 2f64.powi(32)) as u64 }
+        let (skip, is_additive) = ((workload.step.skip * 2f64.powi(32)) as u64, workload.step.global_batch.is_some());
+        Self { tensors, seed: workload.seed, skip, is_additive }
+    }
+
+    /// What the sum of so many members' gradients is divided by.
+    fn divisor(&self, members: usize) -> usize {
+        if self.is_additive { 1 } else { members }
     }
 
     /// Whether every worker leaves this tensor out of this step.
@@ -83,20 +95,59 @@ pub fn gradient(worker: &str, samples: &[Range<u64>], state: u64) -> u64 {
 }
 
 /// Adds a gradient's values, each from -128 to 127, `times` times.
-#[multiversion(targets("x86_64+avx2"))]
 pub fn add(sum: &mut Pattern, gradient: u64, times: i32) {
-    let (low, high) = (gradient as u32, (gradient >> 32) as u32);
+    add_bits(sum, gradient, 8, times);
+}
+
+/// Adds an additive job's gradient of these samples, from the state with this digest, `times` times.
+///
+/// Each run of samples adds values from -15 to 15, so even in bfloat16 a worker's sum of 17 runs is sure to be exact.
+pub fn add_samples(sum: &mut Pattern, samples: &[Range<u64>], state: u64, times: i32) {
+    for run in samples {
+        add_bits(sum, mix(mix(state) ^ run.end), 4, times);
+        add_bits(sum, mix(mix(state) ^ run.start), 4, -times);
+    }
+}
+
+/// What one member, or one of its passes, adds to a step.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Term {
+    /// The number from [`gradient`].
+    Gradient(u64),
+    /// In an additive job.
+    Samples { samples: Vec<Range<u64>>, state: u64 },
+}
+
+impl Term {
+    pub fn add_to(&self, sum: &mut Pattern, times: i32) {
+        match self {
+            Self::Gradient(gradient) => add(sum, *gradient, times),
+            Self::Samples { samples, state } => add_samples(sum, samples, *state, times),
+        }
+    }
+}
+
+impl From<u64> for Term {
+    fn from(gradient: u64) -> Self {
+        Self::Gradient(gradient)
+    }
+}
+
+/// Adds the pattern of a number, whose values are signed and have so many bits.
+#[multiversion(targets("x86_64+avx2"))]
+fn add_bits(sum: &mut Pattern, number: u64, bits: u32, times: i32) {
+    let (low, high) = (number as u32, (number >> 32) as u32);
     for (index, sum) in sum.iter_mut().enumerate() {
         let x = low.wrapping_add((index as u32).wrapping_mul(0x9e37_79b9));
         let x = (x ^ (x >> 16)).wrapping_mul(0x7feb_352d) ^ high;
         let x = (x ^ (x >> 15)).wrapping_mul(0x846c_a68b);
-        *sum += (x as i32 >> 24) * times;
+        *sum += (x as i32 >> (32 - bits)) * times;
     }
 }
 
-pub fn sum(gradients: impl IntoIterator<Item = u64>) -> Pattern {
+pub fn sum(terms: impl IntoIterator<Item = impl Into<Term>>) -> Pattern {
     let mut sum = [0; PERIOD];
-    gradients.into_iter().for_each(|gradient| add(&mut sum, gradient, 1));
+    terms.into_iter().for_each(|term| term.into().add_to(&mut sum, 1));
     sum
 }
 
@@ -127,7 +178,7 @@ pub fn update_digest(model: &Model, step: u64, sum: &Pattern, members: usize) ->
     for (tensor, place) in model.layout() {
         let dtype = model.tensors[tensor].0;
         period.take_if(|(made_for, _)| *made_for != dtype);
-        let (_, period) = period.get_or_insert_with(|| (dtype, mean(sum, members, dtype)));
+        let (_, period) = period.get_or_insert_with(|| (dtype, mean(sum, model.divisor(members), dtype)));
         if !model.skips(step, tensor) {
             rows.pad_to(place.start);
             repeat(&mut rows, period, model, tensor);
@@ -142,7 +193,7 @@ pub fn update_digest(model: &Model, step: u64, sum: &Pattern, members: usize) ->
 pub fn tensor_digest(model: &Model, tensor: usize, sum: &Pattern, members: usize) -> u64 {
     let mut digest = Digest::default();
     let mut rows = Rows::new(|row| digest.add(row));
-    repeat(&mut rows, &mean(sum, members, model.tensors[tensor].0), model, tensor);
+    repeat(&mut rows, &mean(sum, model.divisor(members), model.tensors[tensor].0), model, tensor);
     rows.finish();
     digest.finish()
 }

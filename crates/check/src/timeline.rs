@@ -22,7 +22,7 @@ pub struct Timeline {
     pub admitted_us: BTreeMap<String, u64>,
     /// Who was wrong on purpose, and when.
     pub mistakes: Vec<(String, u64)>,
-    /// Steps that a worker computed in vain.
+    /// Steps that a worker computed in vain. A pass that it has kept is none.
     pub refusals: usize,
     /// The labels of workers that reloaded under no fault, once for each time.
     pub reloads: Vec<String>,
@@ -54,6 +54,7 @@ pub struct Phases {
     /// The median time from the end of `apply` until the worker was offered the next step.
     pub delivery_ms: f64,
     /// The median time from that offer to the one that was to be committed: refused tries.
+    /// Passes that were kept count as compute.
     pub restart_ms: f64,
     /// The median time in `apply`, and from that last offer until the worker had submitted everything.
     pub compute_ms: f64,
@@ -86,7 +87,8 @@ impl Timeline {
                 _ => None,
             })
         });
-        let records = run.histories.iter().flat_map(|history| &history.records);
+        let records = || run.histories.iter().flat_map(|history| &history.records);
+        let count = |is_one: fn(&Record) -> bool| records().filter(|(_, record)| is_one(record)).count();
         let wrongs = run.steps.values().flat_map(|step| &step.wrongs);
         Self {
             commits: committed.map(|(agreed, contributions)| Commit::of(run, agreed, contributions.samples)).collect(),
@@ -94,7 +96,8 @@ impl Timeline {
             labels: labels.collect(),
             admitted_us: admitted_us.collect(),
             mistakes: wrongs.map(|wrong| (run.label(wrong.by).to_owned(), wrong.at_us)).collect(),
-            refusals: records.filter(|(_, record)| matches!(record, Record::Refused)).count(),
+            refusals: count(|record| matches!(record, Record::Refused))
+                .saturating_sub(count(|record| matches!(record, Record::Offer(offer) if !offer.kept.is_empty()))),
             reloads,
             replays,
         }
@@ -164,7 +167,8 @@ impl WorkerTimes {
         let times_of =
             |wanted: fn(&Record) -> bool| between.iter().filter(move |(_, it)| wanted(it)).map(|(at, _)| *at);
         let offers = || times_of(|record| matches!(record, Record::Offer(_)));
-        let (first_offer_us, last_offer_us) = (offers().next()?, offers().next_back()?);
+        let first_passes = || times_of(|record| matches!(record, Record::Offer(offer) if offer.kept.is_empty()));
+        let (first_offer_us, last_offer_us) = (offers().next()?, first_passes().next_back()?);
         let submitted_us = times_of(|record| matches!(record, Record::Submitted)).next_back()?;
         Some(Self {
             history,

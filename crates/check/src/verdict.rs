@@ -73,6 +73,8 @@ pub struct Coverage {
     /// Times that a worker took part in a step without having had a receipt for the one before.
     pub admissions: usize,
     pub mismatches: usize,
+    /// Passes that were added to a worker's earlier ones in the same step.
+    pub later_passes: usize,
     /// Contributions that were recomputed because their record was lost.
     pub recomputed: usize,
 }

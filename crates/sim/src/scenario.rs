@@ -49,6 +49,8 @@ pub enum Rarity {
     Planned,
     /// The loop has a last step, so that faults also strike a job that has finished. Otherwise 1 run in 8.
     Ending,
+    /// A global batch of up to 40 samples or micro-batches, whose workers add up their passes. Otherwise 1 run in 12, with a small batch.
+    Additive,
 }
 
 /// The kinds of fault, and of run, that a sweep has.
@@ -124,6 +126,10 @@ pub struct Scenario {
     pub copies: u32,
     pub limits: Limits,
     pub pace: Pace,
+    /// Every tensor adds up over samples, and the workers say so as they join.
+    pub additive: bool,
+    /// One worker in five doesn't say so.
+    pub has_plain_workers: bool,
     pub until: Option<Step>,
     /// The program has two loops, and the first ends at this step.
     pub first_loop: Option<Step>,
@@ -203,6 +209,10 @@ impl Scenario {
         });
         let steps = rng.u64(1..=(storm.as_millis() / (compute.as_millis() + 10)) as u64);
         let global_batch = (rng.u32(..3) == 0).then(|| rng.u64(1..=12));
+        let is_always_additive = mix.always_has(Rarity::Additive);
+        let micro_batch = (is_always_additive && rng.u32(..3) == 0).then_some(3);
+        let global_batch =
+            if is_always_additive { Some(rng.u64(1..=40) * micro_batch.unwrap_or(1)) } else { global_batch };
         let ending = if mix.always_has(Rarity::Ending) { 1 } else { rng.u32(..8) };
         let limit = (ending == 0).then(|| steps * global_batch.unwrap_or(workers.into()) + rng.u64(..3));
         let share = pick(rng, &[2, 3, 5, 8, 12]);
@@ -236,7 +246,9 @@ impl Scenario {
             borrows: !marathon && steps % 7 < 2,
             copies: pick(rng, &[1, 2, 2, 3, 3, 3]),
             limits: Limits { min_workers, max_workers },
-            pace: Pace { global_batch, limit, micro_batch: None },
+            pace: Pace { global_batch, limit, micro_batch },
+            additive: is_always_additive || matches!(global_batch, Some(8 | 10 | 12)),
+            has_plain_workers: steps.is_multiple_of(6),
             until: (ending == 1).then_some(Step(steps)),
             first_loop: (steps % 5 == 3).then_some(Step(steps / 2)),
             compute,

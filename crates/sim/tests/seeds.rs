@@ -138,6 +138,24 @@ fn the_promises_hold_while_planned_rounds_are_summed_ahead() {
     }
 }
 
+#[test]
+fn the_promises_hold_while_workers_add_up_passes() {
+    const FIRST: u64 = 5_000_000;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let others: [(&[Rarity], u64); 4] =
+        [(&[], 800), (&[Rarity::SaveEvery], 300), (&[Rarity::Snapshots, Rarity::Kept], 200), (&[Rarity::Planned], 40)];
+    for (others, seeds) in others {
+        let mix = Mix::Always([others, &[Rarity::Additive]].concat(), Box::new(Mix::Full));
+        let summary = sweep(FIRST..FIRST + seeds, &mix, cores);
+        let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+        assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
+        assert!(summary.tally.of("second passes") > 0);
+        for what in ["passes after the second", "turns carried"] {
+            assert!(!others.is_empty() || summary.tally.of(what) > 0, "the sample had no {what}");
+        }
+    }
+}
+
 /// The seed that first showed journal/bugs/leaver-is-asked-about-a-later-step.md.
 #[test]
 fn an_evicted_worker_that_has_left_its_loop_is_released_although_later_steps_are_given_up() {

@@ -1,6 +1,6 @@
 //! The backward pass. Every tensor is a stretch of one repeating pattern, so one buffer for each type serves them all.
 
-use instep_check::recipe::{self, Model, PERIOD};
+use instep_check::recipe::{self, Model, PERIOD, Term};
 use instep_workload::Element;
 
 pub struct Gradient {
@@ -25,7 +25,7 @@ impl Gradient {
         Self { buffers: buffers.into_iter().map(room).collect(), places }
     }
 
-    pub fn generate(&mut self, gradient: u64) {
+    pub fn generate(&mut self, gradient: impl Into<Term>) {
         let pattern = recipe::sum([gradient]);
         for (dtype, buffer) in &mut self.buffers {
             let (period, rest) = buffer.split_at_mut(PERIOD * dtype.size() as usize);

@@ -80,7 +80,10 @@ fn start(args: &Args) -> Result<(), Failure> {
         Batch::Global(total) => history::Batch::Global(total),
     };
     let (compute_us, finish) = ((workload.step.compute_ms * 1e3) as u64, workload.step.finish);
-    let job = history::Job { model: Model::of(&workload), compute_us, batch, finish };
+    let mut model = Model::of(&workload);
+    // The adapter submits weighted means, whose passes add up only to within rounding. The checker needs every bit.
+    model.is_additive &= !args.torch;
+    let job = history::Job { model, compute_us, batch, finish };
     let birth = Birth { label: args.label.clone(), at_us: now_us(), job };
     let control = Control::open(&args.control)?;
     if Place::of_this_process()?.is_some_and(|place| place.process > 0) {

@@ -38,7 +38,7 @@ pub fn exec(interpreter: &Path, workload: &Workload, birth: &Birth, history: &Pa
     });
     let batch = match workload.step.batch() {
         Batch::PerWorker(each) => json!({ "batch": each }),
-        Batch::Global(total) => json!({ "global_batch": total }),
+        Batch::Global(total) => json!({ "global_batch": total, "additive": model.is_additive }),
     };
     let plan = json!({
         "label": birth.label,

@@ -36,8 +36,9 @@ impl Places {
         self.leases.iter().map(|(range, _)| range.clone()).collect()
     }
 
-    pub fn begin_step(&mut self) {
-        let fresh = Self::around(self.leased());
+    /// A later pass leaves the room of the `kept` sum alone too.
+    pub fn begin_pass(&mut self, kept: Option<Range<u64>>) {
+        let fresh = Self::around(self.leased().into_iter().chain(kept).collect());
         (self.next, self.obstacles) = (fresh.next, fresh.obstacles);
     }
 
@@ -52,6 +53,14 @@ impl Places {
         self.obstacles.drain(..passed);
         self.next = end.next_multiple_of(TENSOR_ALIGN);
         Some(start..end)
+    }
+
+    /// Lets the next tensor have this room again, if it is the last that was taken and nothing refers to it.
+    pub fn give_back(&mut self, range: &Range<u64>) {
+        let is_leased = self.leases.iter().rev().any(|(leased, _)| leased == range);
+        if range.end.next_multiple_of(TENSOR_ALIGN) == self.next && !is_leased {
+            self.next = range.start;
+        }
     }
 
     /// `range` is one that [`Self::take`] has given in this step.
@@ -76,7 +85,7 @@ mod tests {
     fn a_loop_that_keeps_the_last_steps_buffers_needs_twice_their_room() {
         let (mut places, mut last) = (Places::default(), Vec::<(Range<u64>, Lease)>::new());
         for _ in 0..10 {
-            places.begin_step();
+            places.begin_pass(None);
             let ranges = [128, 0, 6400, 64].map(|bytes| places.take(bytes).unwrap());
             for range in ranges.iter().filter(|range| !range.is_empty()) {
                 assert!(last.iter().all(|(kept, _)| kept.end <= range.start || range.end <= kept.start));
@@ -85,7 +94,7 @@ mod tests {
             last = ranges.map(|range| (range.clone(), places.lease(range))).into();
         }
         drop(last);
-        places.begin_step();
+        places.begin_pass(None);
         assert_eq!(places.take(u64::MAX), None);
         assert_eq!(places.take(8).unwrap().start, ARENA_TENSORS.start);
     }

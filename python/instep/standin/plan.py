@@ -30,7 +30,7 @@ class Plan:
     """In units of 2**-32."""
     state_bytes: int
     batch: dict[str, Any]
-    """The keyword argument for `instep.join`."""
+    """The keyword arguments for `instep.join`."""
     starting_share: float
     compute_s: float
     jitter: float

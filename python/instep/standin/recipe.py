@@ -88,10 +88,22 @@ class Gradient:
         self.views = [self._buffers[t.dtype].reshape(-1)[t.phase : t.phase + t.elements] for t in tensors]
 
     def generate(self, number: int) -> None:
+        self._repeat(self._pattern(number, 8))
+
+    def generate_for_samples(self, samples: Sequence[range], state: int) -> None:
+        """The gradient of an additive job."""
+        pattern = np.zeros(PERIOD, np.int32)
+        for run in samples:
+            pattern += self._pattern(mix(mix(state) ^ run.stop), 4) - self._pattern(mix(mix(state) ^ run.start), 4)
+        self._repeat(pattern)
+
+    def _pattern(self, number: int, bits: int) -> Array:
         x = self._steps + np.uint32(number & 0xFFFFFFFF)
         x = (x ^ x >> 16) * np.uint32(0x7FEB352D) ^ np.uint32(number >> 32)
         x = (x ^ x >> 15) * np.uint32(0x846CA68B)
-        pattern = x.view(np.int32) >> 24
+        return np.asarray(x.view(np.int32) >> 32 - bits)
+
+    def _repeat(self, pattern: Array) -> None:
         for dtype, buffer in self._buffers.items():
             period = pattern.astype(buffer.dtype)
             buffer[:] = period << _SHIFTS[dtype] if dtype in _SHIFTS else period

@@ -110,7 +110,7 @@ class Trainer:
         clock = Clock(self._control, self._control.read().factor, state.take_time_in_apply())
         samples, digest = ranges(step.samples), state.digest()
         number = gradient(worker, samples, digest)
-        self._history.write(Record.OFFER, step.number, state.depth, digest, number, samples)
+        self._history.write(Record.OFFER, step.number, state.depth, digest, number, samples, [])
         self._gradient.generate(number)
         # The checker expects a plain mean, however the samples are dealt.
         step.weight = 1

@@ -120,7 +120,7 @@ impl<'a> Story<'a> {
         let id = StepId { step, epoch: receipt.epoch };
         match self.unreceipted.remove(&id) {
             Some(Try { offer, epoch_seen }) => {
-                if Samples::of(&offer.samples) != Samples::of(&receipt.samples) {
+                if offer.hand() != Samples::of(&receipt.samples) {
                     verdict.broke(
                         Promise::Saved,
                         step,

@@ -5,6 +5,7 @@
 
 use crate::chain::Agreed;
 use crate::history::{Offer, Record};
+use crate::recipe::Term;
 use crate::run::{Run, Seen, by};
 use crate::{Promise, Verdict};
 
@@ -15,7 +16,7 @@ const CLOCK_SKEW_US: u64 = 100_000;
 #[derive(Default)]
 pub struct Contributions {
     /// The members' gradients: one list, or several of which one should be right, or none if they can't be known.
-    pub candidates: Vec<Vec<u64>>,
+    pub candidates: Vec<Vec<Term>>,
     /// A wrong result may be due to a wrong guess.
     pub is_guess: bool,
     /// How many gradients were recomputed from a guess at their samples.
@@ -50,7 +51,7 @@ pub fn of_members<'a>(run: &Run<'a>, agreed: &Agreed, roster: &[String], verdict
         let is_last = agreed.is_committed() || !by(&agreed.applied, last.by).is_empty();
         let offer =
             if is_last { last } else { tries.iter().rfind(|it| it.at_us <= agreed.first.at_us).unwrap_or(last) };
-        if is_last || tries.iter().all(|it| it.gradient == offer.gradient) {
+        if is_last || tries.iter().all(|it| it.contribution(&run.job.model) == offer.contribution(&run.job.model)) {
             same_state(run, agreed, offer, verdict);
         } else {
             offers.is_guess = true;
@@ -63,15 +64,15 @@ pub fn of_members<'a>(run: &Run<'a>, agreed: &Agreed, roster: &[String], verdict
 /// Workers learn an epoch's members from its receipts, so none are on record if all its steps were given up. The members
 /// were then those who applied the step live, and perhaps others who had tried it and were not refused.
 pub fn without_roster(run: &Run, agreed: &Agreed, verdict: &mut Verdict) -> Contributions {
-    let (mut certain, mut possible) = (Vec::new(), Vec::new());
+    let (model, mut certain, mut possible) = (&run.job.model, Vec::new(), Vec::new());
     for history in 0..run.histories.len() {
         let tries = tries(run, agreed, history);
         if by(&agreed.applied, history).first().is_some_and(|applied| !applied.replayed) {
             tries.last().inspect(|offer| same_state(run, agreed, offer, verdict));
-            certain.extend(tries.last().map(|offer| offer.gradient));
+            certain.extend(tries.last().map(|offer| offer.contribution(model)));
         } else {
             let offer = tries.iter().rfind(|offer| offer.at_us <= agreed.first.at_us + CLOCK_SKEW_US);
-            possible.extend(offer.filter(|offer| !was_refused(run, offer)).map(|offer| offer.gradient));
+            possible.extend(offer.filter(|offer| !was_refused(run, offer)).map(|offer| offer.contribution(model)));
         }
     }
     let is_guess = !possible.is_empty() || run.circumstances.histories_lost;

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use super::contributions::{self, Contributions, Offers};
 use crate::chain::{Agreed, StepId};
 use crate::history::{Batch, Offer};
-use crate::recipe;
+use crate::recipe::{self, Term};
 use crate::run::Run;
 use crate::samples::Samples;
 use crate::{Promise, Verdict};
@@ -48,11 +48,11 @@ impl Cursors<'_> {
         };
         let mut contributions = Contributions { samples, is_guess, ..Contributions::default() };
         let lost = offers.iter().filter(|offer| offer.is_none()).count();
-        let ranges = || offers.iter().flatten().flat_map(|offer| offer.samples.iter().cloned());
+        let ranges = || offers.iter().flatten().flat_map(|offer| offer.hand().ranges().to_vec());
         let computed = Samples::gather(ranges()).0;
         if lost == 0 {
             contributions.samples = computed.len();
-            contributions.candidates.push(offers.iter().flatten().map(|offer| offer.gradient).collect());
+            contributions.candidates.push(offers.iter().flatten().map(|it| it.contribution(&run.job.model)).collect());
         }
         let Some(before) = before.filter(|_| !is_guess) else {
             verdict.could_not_check(number, "its samples: the cursor before it, or who computed what, isn't on record");
@@ -83,7 +83,7 @@ impl Cursors<'_> {
         }
         if lost > 0 {
             let state = last.map(|last| last.state).or(run.steps[&number].offers.first().map(|offer| offer.state));
-            contributions.candidates.extend(state.map(|state| recompute(state, roster, &offers, forgotten, due)));
+            contributions.candidates.extend(state.map(|state| recompute(run, state, roster, &offers, forgotten, due)));
             contributions.is_guess = true;
             contributions.recomputed = lost;
         }
@@ -103,11 +103,23 @@ fn owed_first(number: u64, before: &Samples, after: &Samples, verdict: &mut Verd
 }
 
 /// Deals the samples that no record accounts for to the members whose records are lost, in rank order.
-fn recompute(state: u64, roster: &[String], offers: &[Option<&Offer>], mut left: Samples, due: u64) -> Vec<u64> {
-    let members = roster.len() as u64;
+///
+/// The shares of an additive job may be uneven, but its sum is the same whoever has which samples.
+fn recompute(
+    run: &Run,
+    state: u64,
+    roster: &[String],
+    offers: &[Option<&Offer>],
+    mut left: Samples,
+    due: u64,
+) -> Vec<Term> {
+    let (model, members) = (&run.job.model, roster.len() as u64);
     let gradient = |(rank, (worker, offer)): (u64, (&String, &Option<&Offer>))| match offer {
-        Some(offer) => offer.gradient,
-        None => recipe::gradient(worker, left.take(due / members + u64::from(rank < due % members)).ranges(), state),
+        Some(offer) => offer.contribution(model),
+        None if model.is_additive => Term::Samples { samples: left.take(u64::MAX).ranges().to_vec(), state },
+        None => {
+            recipe::gradient(worker, left.take(due / members + u64::from(rank < due % members)).ranges(), state).into()
+        }
     };
     (0..).zip(roster.iter().zip(offers)).map(gradient).collect()
 }

@@ -6,6 +6,7 @@ pub mod conduct;
 pub mod contributions;
 pub mod cursor;
 pub mod mismatch;
+pub mod passes;
 pub mod progress;
 pub mod reloads;
 pub mod sums;

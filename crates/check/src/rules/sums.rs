@@ -6,8 +6,8 @@ use std::collections::BTreeSet;
 use rayon::prelude::*;
 
 use super::contributions::Contributions;
-use crate::history::{Applied, roster_hash};
-use crate::recipe::{self, Pattern};
+use crate::history::{Applied, Offer, roster_hash};
+use crate::recipe::{self, Pattern, Term};
 use crate::run::{Run, Step, by};
 use crate::{Promise, Verdict};
 
@@ -19,7 +19,7 @@ pub fn check(run: &Run, contributions: &[Contributions], verdict: &mut Verdict) 
     let right: Vec<_> = steps
         .par_iter()
         .map(|(agreed, Contributions { candidates, .. })| {
-            candidates.iter().any(|all| gives(run, agreed, &recipe::sum(all.iter().copied()), all.len()))
+            candidates.iter().any(|all| gives(run, agreed, &recipe::sum(all.iter().cloned()), all.len()))
         })
         .collect();
     let mut wrong = 0;
@@ -38,7 +38,8 @@ pub fn check(run: &Run, contributions: &[Contributions], verdict: &mut Verdict) 
                 wrong += 1;
                 let explanation = (wrong <= EXPLAINED).then(|| explain(run, step, agreed, gradients)).flatten();
                 let (promise, why) = explanation.unwrap_or((Promise::OneOfEach, String::new()));
-                let message = format!("the result is not the mean of its {} members{why}", gradients.len());
+                let kind = if run.job.model.is_additive { "sum" } else { "mean" };
+                let message = format!("the result is not the {kind} of its {} members{why}", gradients.len());
                 verdict.broke(promise, agreed.step, message);
             }
             _ => verdict.could_not_check(agreed.step, "its result: not every contribution is on record"),
@@ -52,24 +53,26 @@ fn gives(run: &Run, commit: &Applied, sum: &Pattern, members: usize) -> bool {
 }
 
 /// Looks for one whole contribution that accounts for a wrong result.
-fn explain(run: &Run, step: &Step, commit: &Applied, gradients: &[u64]) -> Option<(Promise, String)> {
-    let (sum, members) = (recipe::sum(gradients.iter().copied()), gradients.len());
-    let fits = |changes: &[(u64, i32)]| {
+fn explain(run: &Run, step: &Step, commit: &Applied, gradients: &[Term]) -> Option<(Promise, String)> {
+    let (model, sum, members) = (&run.job.model, recipe::sum(gradients.iter().cloned()), gradients.len());
+    let fits = |changes: &[(&Term, i32)]| {
         let mut sum = sum;
-        changes.iter().for_each(|&(gradient, times)| recipe::add(&mut sum, gradient, times));
+        changes.iter().for_each(|&(gradient, times)| gradient.add_to(&mut sum, times));
         let counted = members.saturating_add_signed(changes.iter().map(|&(_, times)| times as isize).sum());
         gives(run, commit, &sum, members) || (counted != members && gives(run, commit, &sum, counted))
     };
     step.offers.par_iter().find_map_first(|offer| {
-        let (label, gradient) = (run.label(offer.by), offer.gradient);
-        if !gradients.contains(&gradient) {
-            let last = by(&step.offers, offer.by).last().map_or(gradient, |last| last.gradient);
-            let stale = fits(&[(gradient, 1)]) || (last != gradient && fits(&[(gradient, 1), (last, -1)]));
+        let (label, gradient) = (run.label(offer.by), offer.pass(model));
+        let last: &Offer = by(&step.offers, offer.by).last().unwrap_or(offer);
+        let is_pass = model.is_additive && !last.kept.is_empty() && offer.hand().without(&last.hand()).is_empty();
+        let (last, what) = (last.contribution(model), if is_pass { "a pass" } else { "the contribution" });
+        if !gradients.contains(if is_pass { &last } else { &gradient }) {
+            let stale = fits(&[(&gradient, 1)]) || (last != gradient && fits(&[(&gradient, 1), (&last, -1)]));
             stale.then(|| (Promise::OneEpoch, format!(": it holds what {label} sent in an attempt that was void")))
-        } else if fits(&[(gradient, -1)]) {
-            Some((Promise::OneOfEach, format!(": the contribution of {label} was dropped")))
+        } else if fits(&[(&gradient, -1)]) {
+            Some((Promise::OneOfEach, format!(": {what} of {label} was dropped")))
         } else {
-            fits(&[(gradient, 1)]).then(|| (Promise::OneOfEach, format!(": the contribution of {label} counted twice")))
+            fits(&[(&gradient, 1)]).then(|| (Promise::OneOfEach, format!(": {what} of {label} counted twice")))
         }
     })
 }
@@ -89,10 +92,11 @@ fn early_results(run: &Run, number: u64, step: &Step, verdict: &mut Verdict) {
         // Offers don't name their epoch, since asking would tie them to it. Mostly a worker's tries are all alike.
         let tries: Vec<_> =
             roster.iter().map(|it| run.history_of(it).map_or(&[][..], |it| by(&step.offers, it))).collect();
-        let alike = tries.iter().all(|tries| tries.iter().all(|offer| offer.gradient == tries[0].gradient));
+        let term = |offer: &Offer| offer.contribution(&run.job.model);
+        let alike = tries.iter().all(|tries| tries.iter().all(|offer| term(offer) == term(&tries[0])));
         let right = (0..tries.iter().map(|tries| tries.len()).max().unwrap_or(0)).any(|nth| {
             let offers = tries.iter().filter_map(|tries| tries.get(nth).or(tries.last()));
-            let sum = recipe::sum(offers.map(|offer| offer.gradient));
+            let sum = recipe::sum(offers.map(|offer| term(offer)));
             recipe::tensor_digest(&run.job.model, tensor, &sum, roster.len()) == result
         });
         if right {

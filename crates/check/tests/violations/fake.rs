@@ -5,11 +5,12 @@ use std::ops::Range;
 
 use instep_check::digest::mix;
 use instep_check::history::{self, Applied, Batch, Birth, History, Job, Offer, Ranges, Receipt, Record};
-use instep_check::recipe::{self, Model};
+use instep_check::recipe::{self, Model, Term};
 use instep_check::{Circumstances, Promise, Verdict};
 use instep_workload::{Element, Finish};
 
 pub const BATCH: u64 = 8;
+const EVERY_TYPE: [Element; 6] = [Element::F32, Element::Bf16, Element::I32, Element::F64, Element::F16, Element::I64];
 
 #[derive(Clone)]
 pub struct Fake {
@@ -35,7 +36,15 @@ pub struct Fake {
 impl Fake {
     /// A job of this many workers, after two steps.
     pub fn new(workers: usize) -> Self {
-        Self::of(workers, &[Element::F32, Element::Bf16, Element::I32, Element::F64, Element::F16, Element::I64])
+        Self::of(workers, &EVERY_TYPE)
+    }
+
+    /// The same with a global batch, whose workers submit sums. It has taken no step.
+    pub fn additive(workers: usize) -> Self {
+        let mut fake = Self::without_workers(&EVERY_TYPE);
+        (fake.job.model.is_additive, fake.job.batch) = (true, Batch::Global(BATCH * workers as u64));
+        fake.join(workers);
+        fake
     }
 
     /// The same, but its workers end their steps with `advance`.
@@ -47,11 +56,17 @@ impl Fake {
     }
 
     pub fn of(workers: usize, dtypes: &[Element]) -> Self {
+        let mut fake = Self::without_workers(dtypes);
+        fake.join(workers).steps(2);
+        fake
+    }
+
+    fn without_workers(dtypes: &[Element]) -> Self {
         let tensors = dtypes.iter().copied().cycle().zip([3001, 1, 77, 2048, 5, 900, 13]).collect();
-        let model = Model { tensors, seed: 1, skip: 0 };
+        let model = Model { tensors, seed: 1, skip: 0, is_additive: false };
         let job = Job { model, compute_us: 300_000, batch: Batch::PerWorker(BATCH), finish: Finish::Commit };
         let (histories, circumstances, members, owed, offers, receipts_due, rosters) = Default::default();
-        let mut fake = Self {
+        Self {
             job,
             histories,
             circumstances,
@@ -65,9 +80,7 @@ impl Fake {
             offers,
             receipts_due,
             rosters,
-        };
-        fake.join(workers).steps(2);
-        fake
+        }
     }
 
     pub fn write(&mut self, history: usize, record: Record) {
@@ -105,7 +118,14 @@ impl Fake {
         for member in self.members.clone() {
             let samples = vec![if self.owed.is_empty() { self.fresh() } else { self.owed.remove(0) }];
             let gradient = recipe::gradient(&format!("id{member}"), &samples, self.state);
-            self.offers.push(Offer { step: self.step + 1, depth: self.step, state: self.state, gradient, samples });
+            self.offers.push(Offer {
+                step: self.step + 1,
+                depth: self.step,
+                state: self.state,
+                gradient,
+                samples,
+                kept: Vec::new(),
+            });
         }
         self.offer_again()
     }
@@ -134,7 +154,7 @@ impl Fake {
         self.commit_sum_of(self.gradients())
     }
 
-    pub fn commit_sum_of(&mut self, gradients: Vec<u64>) -> &mut Self {
+    pub fn commit_sum_of(&mut self, gradients: Vec<impl Into<Term>>) -> &mut Self {
         self.agree_on_sum_of(gradients).deliver_receipts()
     }
 
@@ -143,7 +163,7 @@ impl Fake {
         self.agree_on_sum_of(self.gradients())
     }
 
-    pub fn agree_on_sum_of(&mut self, gradients: Vec<u64>) -> &mut Self {
+    pub fn agree_on_sum_of(&mut self, gradients: Vec<impl Into<Term>>) -> &mut Self {
         (self.step, self.now_us) = (self.step + 1, self.now_us + 300_000);
         let (step, epoch, members) = (self.step, self.epoch, self.roster());
         let result = recipe::update_digest(&self.job.model, step, &recipe::sum(gradients), members.len());
@@ -153,7 +173,7 @@ impl Fake {
         {
             let applied = Applied { step, epoch, replayed: false, result, depth: step, state, took_us: 0 };
             self.write(member, Record::Applied(applied));
-            let (samples, next, owed) = (offer.samples, self.next, self.owed.clone());
+            let (samples, next, owed) = ([offer.kept, offer.samples].concat(), self.next, self.owed.clone());
             self.receipts_due.push((member, Receipt { step, epoch, rank, roster, samples, next, owed }));
         }
         self.rosters.insert(epoch, members);

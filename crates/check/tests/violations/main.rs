@@ -5,6 +5,7 @@ mod advance;
 mod fake;
 mod losses;
 mod mismatches;
+mod passes;
 mod replays;
 mod timeline;
 

@@ -2,6 +2,7 @@
 
 mod advance;
 mod ending;
+mod passes;
 
 use std::sync::Arc;
 use std::task::Poll;
@@ -25,6 +26,7 @@ const SHARE: Duty = Duty::Share { member: 0, members: 2 };
 #[derive(Default)]
 struct Recorder {
     is_borrowed: bool,
+    is_additive: bool,
     effects: Vec<String>,
     results: Vec<Key>,
     notice: bool,
@@ -119,6 +121,10 @@ impl Process for Recorder {
             self.effects.push("audit".into());
         }
         Ok(Hashes::of_one_block(1, SOUND))
+    }
+
+    fn prepare_later_pass(&mut self, _: &Samples, _: &Samples) -> bool {
+        self.is_additive
     }
 
     fn begin_attempt(&mut self, attempt: &LocalAttempt<Key>) {

@@ -19,7 +19,8 @@ impl Seen {
     /// The members that have submitted what a faulty device computes.
     fn senders_of_nan(&self) -> Vec<Rank> {
         let is_nan = |data: &[u8]| !data.is_empty() && data.iter().all(|byte| *byte == 0xff);
-        let has_sent = |entrant: &Entrant| entrant.tensors.iter().any(|(_, data)| is_nan(data));
+        let has_sent =
+            |entrant: &Entrant| entrant.passes().flat_map(|pass| &pass.tensors).any(|(_, data)| is_nan(data));
         let senders = (0..).zip(&self.entrants).filter(|(_, entrant)| entrant.as_ref().is_some_and(has_sent));
         senders.map(|(rank, _)| Rank(rank)).collect()
     }

@@ -1,7 +1,7 @@
 //! The judge of the five promises. It is told what workers do and get and what is written where, and never what the
 //! machines think.
 //!
-//! This file keeps the evidence and judges promises 3 and 5. `sums` has 1, `saved` has 2, and `blame` has 4.
+//! This file keeps the evidence and judges promises 3 and 5. `sums` and `passes` have 1, `saved` has 2, and `blame` has 4.
 //! `takeovers` judges fences, `records` decides when two histories are excused, and `forks` judges what follows. `receipts`
 //! decides when a step counts as committed, and `survivors` when an agreed one may be given up. `copies` counts the copies
 //! on disks, and `notices` knows who may leave.
@@ -11,6 +11,7 @@ mod copies;
 mod forks;
 mod kept_steps;
 mod notices;
+mod passes;
 mod receipts;
 mod records;
 mod saved;
@@ -35,6 +36,7 @@ use instep_protocol::{AttemptId, Epoch, JobId, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::copies::Copies;
+pub use self::passes::Pass;
 use self::receipts::{Agreed, WorkerHistory};
 pub use self::receipts::{Position, Sending};
 use self::records::Records;
@@ -52,18 +54,16 @@ use crate::worker::{State, name};
 #[derive(Clone)]
 pub struct Entrant {
     pub id: WorkerId,
+    /// All that the attempt deals it.
     pub samples: Samples,
-    /// The one that it has set, or else its number of samples.
-    pub weight: u64,
+    pub pass: Pass,
+    /// The earlier passes that are in its contribution too.
+    pub kept: Vec<Pass>,
     /// `None` if a fault has changed it.
     pub state: Option<State>,
-    /// By encoded signature, not by key: a key that confused two signatures would confuse the oracle too.
-    pub tensors: Vec<(Vec<u8>, Bytes)>,
     /// It ends the step with `advance`.
     pub advances: bool,
     pub mistaken: bool,
-    /// What it has submitted may depend on something that it saw of an earlier attempt.
-    pub tied: bool,
     /// The epochs of the first and the last step that it has computed and applied.
     pub epochs: Option<RangeInclusive<Epoch>>,
     /// The attempt is the open one in the job's ledger, which has a hash of the state before it.
@@ -175,7 +175,8 @@ impl Oracle {
             mismatch: None,
         });
         let (who, rank) = (entrant.id, rank.0 as usize);
-        demand!(!entrant.tied, Epochs, "{} carries what it saw of another attempt into epoch {epoch}", name(&who));
+        entrant.check_passes(step)?;
+        demand!(!entrant.pass.tied, Epochs, "{} carries what it saw of another attempt into epoch {epoch}", name(&who));
         let same = (seen.step, seen.epoch, &seen.members, &seen.after) == (step, epoch, members, &opening.after);
         demand!(same, Epochs, "{} sees attempt #{} unlike the others", name(&who), attempt.index);
         demand!(members.get(rank) == Some(&who), Epochs, "{} doesn't have rank {rank} of epoch {epoch}", name(&who));
@@ -201,7 +202,7 @@ impl Oracle {
     pub fn submits(&mut self, opening: &AttemptStart, signature: Vec<u8>, data: Bytes) {
         let seen = self.attempts.get_mut(&opening.attempt);
         if let Some(entrant) = seen.and_then(|seen| seen.entrants.get_mut(opening.rank.0 as usize)?.as_mut()) {
-            entrant.tensors.push((signature, data));
+            entrant.pass.tensors.push((signature, data));
         }
     }
 

@@ -22,7 +22,7 @@ use instep_protocol::{AttemptId, Epoch, Step, Time, WorkerId};
 use rustc_hash::FxHashSet;
 
 use super::records::Origin;
-use super::{Application, Applied, Harm, Oracle, Promise, Seen, Violation, broken_as, demand};
+use super::{Application, Applied, Entrant, Harm, Oracle, Promise, Seen, Violation, broken_as, demand};
 use crate::storage::Storage;
 use crate::worker::{State, name};
 
@@ -228,7 +228,7 @@ impl Oracle {
         demand!((step, epoch) == (seen.step, seen.epoch), Epochs, "step {step} is applied in epoch {epoch}");
         demand!(seen.entrants.iter().all(Option::is_some), Sums, "step {step} is applied without a member");
         let entrants = || seen.entrants.iter().flatten();
-        let is_whole = entrants().all(|entrant| entrant.tensors.len() == tensors.len());
+        let is_whole = entrants().flat_map(Entrant::passes).all(|pass| pass.tensors.len() == tensors.len());
         demand!(is_whole, Blame as WrongAnswer, "step {step} is applied although its members' tensors differ");
 
         let mut states = entrants().filter_map(|entrant| entrant.state.as_ref());

@@ -238,7 +238,8 @@ impl Oracle {
         demand!(epoch == seen.epoch && onward, Epochs, "step {step} is applied in epoch {epoch}");
         let entrants: Vec<&Entrant> = seen.entrants.iter().flatten().collect();
         demand!(entrants.len() == seen.members.len(), Sums, "step {step} is committed without a member");
-        let whole = entrants.iter().all(|entrant| entrant.tensors.len() == application.tensors.len());
+        let whole =
+            entrants.iter().flat_map(|it| it.passes()).all(|pass| pass.tensors.len() == application.tensors.len());
         demand!(whole, Blame as WrongAnswer, "step {step} is committed although its members' tensors differ");
 
         let mut states = entrants.iter().filter_map(|entrant| entrant.state.as_ref());

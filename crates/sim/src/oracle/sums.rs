@@ -19,11 +19,9 @@ impl Oracle {
                 continue;
             }
             let parts = seen.entrants.iter().map(|entrant| {
-                let entrant = entrant.as_ref()?;
-                let (_, data) = entrant.tensors.iter().find(|(submitted, _)| *submitted == encoded)?;
-                Some((&data[..], entrant.weight))
+                entrant.as_ref()?.passes().map(|pass| Some((pass.tensor(&encoded)?, pass.weight))).collect()
             });
-            let Some(parts) = parts.collect::<Option<Vec<_>>>() else {
+            let Some(parts) = parts.collect::<Option<Vec<Vec<_>>>>().map(|parts| parts.concat()) else {
                 return broken(
                     Promise::Sums,
                     format!("{name:?} has a result in step {step}, but not all submitted it"),
@@ -36,12 +34,15 @@ impl Oracle {
     }
 }
 
-/// Each part comes with its weight. Integers are exact; the order of a float's sum is not ours to know.
+/// Each part is a pass, and comes with its weight. Integers are exact; the order of a float's sum is not ours to know.
 fn is_combined(signature: &Signature, parts: &[(&[u8], u64)], result: &[u8]) -> bool {
     if signature.dtype == DType::F32 {
         let at = |bytes: &[u8], index: usize| f64::from(f32::from_le_bytes(bytes.as_chunks().0[index]));
-        let divisor = if signature.op == Op::Mean { parts.len() as f64 } else { 1.0 };
-        let expected = |index| parts.iter().map(|(part, _)| at(part, index)).sum::<f64>() / divisor;
+        let factor = |weight: &u64| if signature.op == Op::SampleMean { *weight as f64 } else { 1.0 };
+        let counted = || parts.iter().map(|(part, weight)| (part, factor(weight))).filter(|(_, factor)| *factor > 0.0);
+        let is_mean = matches!(signature.op, Op::Mean | Op::SampleMean);
+        let divisor = if is_mean { counted().map(|(_, factor)| factor).sum::<f64>().max(1.0) } else { 1.0 };
+        let expected = |index| counted().map(|(part, factor)| at(part, index) * factor).sum::<f64>() / divisor;
         let is_close = |left: f64, right: f64| (left - right).abs() < 1e-5 || (left.is_nan() && right.is_nan());
         return (0..result.len() / 4).all(|index| is_close(expected(index), at(result, index)));
     }
@@ -51,6 +52,7 @@ fn is_combined(signature: &Signature, parts: &[(&[u8], u64)], result: &[u8]) -> 
         let values = parts.iter().map(|(part, _)| at(part, index));
         let expected = match signature.op {
             Op::Max => values.max().unwrap_or(0),
+            Op::Min => values.min().unwrap_or(0),
             Op::SampleMean => values
                 .zip(parts)
                 .map(|(value, (_, weight))| value * *weight as i64)

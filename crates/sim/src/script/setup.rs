@@ -75,6 +75,8 @@ pub struct Setup {
     pub samples: Option<u64>,
     /// The job has a global batch of so many micro-batches, of this size.
     pub micro_batches: Option<(u64, u64)>,
+    /// The `additive` of `join`, which needs `micro_batches`.
+    pub additive: bool,
     /// The program has two loops, and the first ends at this step.
     pub first_loop: Option<u64>,
     /// After each step the loop changes the state for a while, and then puts it back.
@@ -129,6 +131,7 @@ impl Default for Setup {
             last_step: None,
             samples: None,
             micro_batches: None,
+            additive: false,
             first_loop: None,
             borrows: false,
             compute: ms(100),
@@ -234,6 +237,8 @@ impl Setup {
                 global_batch: self.micro_batches.map(|(count, size)| count * size),
                 micro_batch: self.micro_batches.map(|(_, size)| size),
             },
+            additive: self.additive,
+            has_plain_workers: false,
             until: self.last_step.map(Step),
             first_loop: self.first_loop.map(Step),
             compute: self.compute.mul_f64(perturbation.compute),

@@ -4,11 +4,12 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use instep_protocol::Step;
 use instep_protocol::local::AttemptStart;
 use instep_protocol::saved::part_hash;
 use instep_protocol::tensor::{DType, Key, Op, Signature};
+use instep_protocol::{Step, encode};
 
+use crate::oracle::Pass;
 use crate::world::{Pid, World};
 
 /// Elements that make a tensor worth a round of its own, of two shards.
@@ -58,6 +59,9 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
     }
     let (scenario, dice) = (&world.scenario, part_hash(step.0, b"script"));
     let kinds = [(DType::I64, Op::Sum), (DType::F32, Op::Mean), (DType::I64, Op::SampleMean), (DType::I64, Op::Max)];
+    let additive_kinds =
+        [(DType::I64, Op::Sum), (DType::F32, Op::SampleMean), (DType::I64, Op::Min), (DType::I64, Op::Max)];
+    let kinds = if scenario.additive { additive_kinds } else { kinds };
     let (is_planned, shape) = (scenario.is_planned, if scenario.is_planned { PLANNED_SHAPE } else { [2, 3] });
     let tensor = |(index, (dtype, op))| signature(format!("t{index}"), dtype, op, &shape);
     let mut tensors: Vec<Signature> = (0..scenario.tensors).zip(kinds).map(tensor).collect();
@@ -118,7 +122,8 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
 fn regular(world: &mut World) -> VecDeque<Move> {
     const BEFORE_END: Duration = Duration::from_millis(50);
     let compute = world.scenario.compute.mul_f64(0.98 + 0.04 * world.rng.f64());
-    let submit = |name: &str| Move::Submit(signature(name.into(), DType::F32, Op::Mean, &[64 << 10]));
+    let op = if world.scenario.additive { Op::SampleMean } else { Op::Mean };
+    let submit = |name: &str| Move::Submit(signature(name.into(), DType::F32, op, &[64 << 10]));
     [Move::Compute(compute - BEFORE_END), submit("early"), Move::Compute(BEFORE_END), submit("last"), Move::Finish]
         .into()
 }
@@ -128,6 +133,12 @@ pub fn weight(worker: Pid, start: &AttemptStart) -> Option<u64> {
     let dice = part_hash(worker as u64, &start.attempt.hash.to_le_bytes());
     let weights = [None, Some(0), Some(dice >> 60), Some(dice >> 54), Some(dice >> 48)];
     weights[(dice % 5) as usize].filter(|_| start.step.0.is_multiple_of(2))
+}
+
+/// In an additive job, a mean is NaN in every pass of weight zero, which must stay unread, and in a few others.
+pub fn is_nan(worker: Pid, pass: &Pass, signature: &Signature) -> bool {
+    let dice = part_hash(worker as u64, &encode(&(pass.step, &pass.samples)));
+    signature.op == Op::SampleMean && (pass.weight == 0 || dice.is_multiple_of(61))
 }
 
 /// What a faulty device computes. Its floats are NaN.

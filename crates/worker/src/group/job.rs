@@ -22,6 +22,7 @@ use super::shares::Cut;
 use super::submissions::Submissions;
 use crate::job::{pace_of, upcoming};
 use crate::notice::Notice;
+use crate::passes::{KeptSum, check_is_additive};
 use crate::places::Places;
 use crate::status::LoopPhase;
 use crate::step::{Pending, check_name, check_part, checked_weight};
@@ -63,8 +64,14 @@ struct Standing {
     is_in_step: bool,
 }
 
-/// A new step's number, its samples, and the memory of earlier steps that some process still refers to.
-type NewStep = (StepNumber, Samples, Vec<Range<u64>>);
+#[derive(Serialize, Deserialize)]
+struct NewStep {
+    /// The whole worker's.
+    offer: Offer,
+    /// The memory of earlier steps that some process still refers to.
+    leased: Vec<Range<u64>>,
+    kept: Option<KeptSum>,
+}
 
 enum Role<R> {
     /// The replica is here until it is given to the job.
@@ -92,6 +99,7 @@ pub struct GroupJob<R> {
     cut: Cut,
     pace: Pace,
     round_partial_sums: bool,
+    is_additive: bool,
     attachment: Arc<OnceLock<Attachment>>,
     standing: Standing,
     /// Counts the steps that it was offered.
@@ -117,7 +125,7 @@ impl<R: Replica> GroupJob<R> {
         let call = Call::Join(describe(&options, cut));
         scale_up(&mut options, cut)?;
         let pace = pace_of(&options)?;
-        let round_partial_sums = options.round_partial_sums;
+        let (round_partial_sums, is_additive) = (options.round_partial_sums, options.additive);
         group.set_timeout(options.timeout);
         group.set_stage(Stage::BetweenSteps);
         let (local, mut on_commit) = (Local::new(group, replica), options.on_commit.take());
@@ -141,6 +149,7 @@ impl<R: Replica> GroupJob<R> {
             cut,
             pace,
             round_partial_sums,
+            is_additive,
             attachment,
             standing: Standing::default(),
             offer: 0,
@@ -224,7 +233,11 @@ impl<R: Replica> GroupJob<R> {
             if deeds.is_tied {
                 job.machine.tie_as_offered();
             }
-            let refusal = if deeds.has_aborted && is_open { Some(job.abort()?) } else { None };
+            let refusal = match (is_open, deeds.has_aborted, table.has_stray) {
+                (true, true, _) => Some(job.abort()?),
+                (true, false, true) => Some(job.abort_later_pass()?),
+                _ => None,
+            };
             let lack = match (&call, refusal) {
                 (Call::Wait(_), Some(refusal)) => return Err(Error::Refused(refusal)),
                 (Call::Wait(entry), None) => {
@@ -242,10 +255,12 @@ impl<R: Replica> GroupJob<R> {
                 let leases = payloads.iter().map(|payload| decoded(payload)).collect::<Result<Vec<Vec<_>>, _>>()?;
                 self.step = None;
                 job.process.link.status.set_all_in_loop(true);
+                let leased = leases.concat();
+                job.process.submissions.leased_in_group.clone_from(&leased);
                 let offer = job.next_step(until)?;
                 job.process.link.status.set_all_in_loop(offer.is_some());
                 self.group.board.clear_log();
-                encode::<Option<NewStep>>(&offer.map(|offer| (offer.number, offer.samples, leases.concat())))
+                encode(&offer.map(|offer| NewStep { offer, leased, kept: job.process.submissions.kept.clone() }))
             }
             Call::Wait(_) => {
                 let (heap, offer) = (job.process.link.heap.clone(), job.process.submissions.offer);
@@ -298,11 +313,11 @@ impl<R: Replica> GroupJob<R> {
         let leases = encode(&self.places.leased());
         let offer = self.meet::<Option<NewStep>>(Call::NextStep(until), leases);
         self.step = None;
-        let Some((number, samples, leased)) = offer? else { return Ok(None) };
-        let submissions = Submissions::new(self.group, self.cut, samples.len(), leased);
+        let Some(NewStep { offer, leased, kept }) = offer? else { return Ok(None) };
+        let submissions = Submissions::new(self.group, self.cut, offer.samples.len(), leased, kept);
         self.step = Some(OwnStep { submissions, deeds: Deeds::default(), is_closed: false });
         self.offer += 1;
-        Ok(Some(Offer { number, samples: self.cut.dealt(&samples, self.group.process()) }))
+        Ok(Some(Offer { samples: self.cut.dealt(&offer.samples, self.group.process()), ..offer }))
     }
 
     pub fn is_padding(&self) -> bool {
@@ -345,6 +360,9 @@ impl<R: Replica> GroupJob<R> {
     ) -> Result<(Reserved, &mut [u8]), Error> {
         check_name(name)?;
         part.as_ref().map_or(Ok(()), |part| check_part(name, shape, part))?;
+        if self.is_additive {
+            check_is_additive(name, dtype, op)?;
+        }
         if self.own_step()?.is_closed {
             return Err(worker::Error::SubmittedAfterCommit(name.into()).into());
         }
@@ -476,6 +494,7 @@ fn describe(options: &Options, cut: Cut) -> String {
         .extend((options.beginning.step > StepNumber(0)).then(|| format!("start_step={}", options.beginning.step)));
     arguments.extend(options.on_commit.as_ref().map(|_| "a callback".into()));
     arguments.extend(options.round_partial_sums.then(|| "round_partial_sums=True".into()));
+    arguments.extend(options.additive.then(|| "additive=True".into()));
     arguments.extend(cut.is_sharded.then(|| "a sharded state".into()));
     arguments.join(", ")
 }

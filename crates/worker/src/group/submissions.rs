@@ -8,14 +8,15 @@ use instep_protocol::local::ARENA_TENSORS;
 use instep_protocol::tensor::Signature;
 use instep_protocol::weight::Weight;
 use instep_protocol::worker;
-use instep_reduce::{Combination, Contributor};
+use instep_reduce::Contributor;
 use rustc_hash::FxHashSet;
 
 use super::Group;
 use super::board::Log;
 use super::shares::Cut;
 use super::table::{Declaration, Entry, Record, Table};
-use crate::shm::{Arena, copy_past_cache};
+use crate::passes::{KeptSum, combine};
+use crate::shm::Arena;
 use crate::step::{fractional_weight_error, too_many_tensors_error};
 use crate::{Error, Op, Rank};
 
@@ -33,10 +34,19 @@ pub struct Submissions {
     samples: Vec<u64>,
     /// This process has submitted a mean.
     is_weight_fixed: bool,
+    /// What this pass is added to, if it is not the first.
+    kept: Option<KeptSum>,
 }
 
 impl Submissions {
-    pub fn new(group: &'static Group, cut: Cut, samples: u64, leased: Vec<Range<u64>>) -> Self {
+    pub fn new(
+        group: &'static Group,
+        cut: Cut,
+        samples: u64,
+        mut leased: Vec<Range<u64>>,
+        kept: Option<KeptSum>,
+    ) -> Self {
+        leased.extend(kept.as_ref().map(KeptSum::room));
         let runs = (0..cut.counted(samples)).map(|process| cut.run(samples, process));
         Self {
             group,
@@ -45,6 +55,7 @@ impl Submissions {
             reserved: FxHashSet::default(),
             samples: runs.map(|run| run.end - run.start).collect(),
             is_weight_fixed: false,
+            kept,
         }
     }
 
@@ -111,7 +122,7 @@ impl Submissions {
     /// This process has written the bytes that `reserve` gave it.
     pub fn publish(&mut self, arena: &Arena, index: usize, room: Range<u64>) -> Result<(), Error> {
         let Entry { tensor, place, .. } = &self.table.entries[index];
-        let (place, signature) = (place.unwrap_or_default(), tensor.signature.clone());
+        let (mut place, signature) = (place.unwrap_or_default(), tensor.signature.clone());
         let element = |at: u64| (at - place) / signature.dtype.size() as u64;
         let elements = element(room.start)..element(room.end);
         let mut log = self.lock()?;
@@ -132,9 +143,19 @@ impl Submissions {
             self.combine(arena, entry, place)?;
             log = self.lock()?;
         }
+        let (encoded, weight) = (encode(&signature), self.weights().sum());
+        if let Some(kept) = &mut self.kept {
+            // Another process may have added the name's first entry.
+            let is_first = self.table.entries_named(&signature.name).first() == Some(&index);
+            drop(log);
+            let sum = is_first.then(|| kept.add(arena.memory(), &encoded, place, weight)).flatten();
+            log = self.lock()?;
+            let Some(sum) = sum else { return self.append(&mut log, &Record::Stray) };
+            place = sum;
+        }
         let mut queued = self.table.queued;
         // SAFETY: only the holder of the log pushes.
-        unsafe { arena.push(&mut queued, place, &encode(&signature)) }.ok_or_else(too_many_tensors_error)?;
+        unsafe { arena.push(&mut queued, place, &encoded) }.ok_or_else(too_many_tensors_error)?;
         self.append(&mut log, &Record::Published { entry: index, queued })
     }
 
@@ -149,7 +170,9 @@ impl Submissions {
         if mean.op == Op::SampleMean && mean.dtype.is_integer() && !self.weights().all(Weight::is_whole) {
             return Err(fractional_weight_error());
         }
-        if self.table.weights.iter().any(Option::is_some) {
+        if let Some(kept) = &self.kept {
+            arena.set_weight(kept.weight_with(self.weights().sum())?);
+        } else if self.table.weights.iter().any(Option::is_some) {
             let total = self.weights().sum::<Weight>().to_f64();
             if Weight::new(total).is_none() {
                 let most = Weight::RANGE.end();
@@ -171,20 +194,9 @@ impl Submissions {
             Op::Min | Op::Max | Op::Gather => vec![contributor((Weight::ONE, 0)); self.group.processes()],
             Op::Broadcast(root) => vec![contributor((Weight::ONE, root.0))],
         };
-        let bytes = signature.bytes();
-        let copy = |process| memory.get(place + entry.offset_of_copy(process), bytes).unwrap_or_default();
-        // No partial of it is sent anywhere.
-        let unrounded = Signature { op: signature.op.unrounded(), ..signature.clone() };
-        let combination = Combination::new(unrounded, contributors, self.samples.iter().sum());
-        let overflows = |range: Range<u64>| {
-            let Some(result) = combination.result(range.clone(), copy) else { return true };
-            // SAFETY: the arena is writable, only the last process to submit writes the group's tensor, and the ranges
-            // don't overlap. They end within the tensor's padding.
-            copy_past_cache(unsafe { memory.get_mut(place + range.start, result.len() as u64) }, &result);
-            false
-        };
-        let work = bytes as usize * self.group.processes();
-        if crate::parallel::combine(work, combination.ranges(), overflows, |one, other| one || other) {
+        let copy = |process| place + entry.offset_of_copy(process);
+        // SAFETY: the arena is writable, and only the last process to submit writes the group's tensor.
+        if !unsafe { combine(memory, signature, contributors, self.samples.iter().sum(), copy, place) } {
             let (name, dtype) = (&signature.name, signature.dtype.name());
             return Err(Error::Misuse(format!("the sum of {name:?} over this worker's processes overflows {dtype}")));
         }

@@ -52,6 +52,8 @@ pub enum Record {
         process: usize,
         value: f64,
     },
+    /// A tensor of a later pass could not be added to the earlier passes, and is not in the queue.
+    Stray,
 }
 
 pub struct Entry {
@@ -129,6 +131,7 @@ pub struct Table {
     /// The entries in the arena's queue, in its order.
     pub published: Vec<usize>,
     pub queued: u64,
+    pub has_stray: bool,
 }
 
 impl Table {
@@ -163,6 +166,7 @@ impl Table {
                 self.queued = queued;
             }
             Record::Weight { process, value } => self.weights[process] = Some(value),
+            Record::Stray => self.has_stray = true,
         }
     }
 
