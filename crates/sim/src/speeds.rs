@@ -16,7 +16,7 @@ pub struct Speeds {
 }
 
 impl Speeds {
-    /// The slowest machine is no slower than usual, so the oracle's limits for waits hold as they are.
+    /// Machines are quicker than usual, and not slower, so the oracle's limits for waits hold as they are.
     pub fn draw(rng: &mut Rng, machines: usize) -> Self {
         Self {
             slowdowns: (0..machines).map(|_| pick(rng, &[0.1, 0.3, 0.6, 1.0])).collect(),

@@ -75,7 +75,7 @@ pub struct Setup {
     pub samples: Option<u64>,
     /// The job has a global batch of so many micro-batches, of this size.
     pub micro_batches: Option<(u64, u64)>,
-    /// Its workers join with `additive=True`, and compute for a time that follows their samples.
+    /// The `additive` of `join`, which needs `micro_batches`.
     pub additive: bool,
     /// The program has two loops, and the first ends at this step.
     pub first_loop: Option<u64>,
@@ -238,6 +238,7 @@ impl Setup {
                 micro_batch: self.micro_batches.map(|(_, size)| size),
             },
             additive: self.additive,
+            has_plain_workers: false,
             speeds: Default::default(),
             until: self.last_step.map(Step),
             first_loop: self.first_loop.map(Step),
