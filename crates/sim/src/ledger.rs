@@ -307,6 +307,8 @@ impl World {
         self.tally.add("snapshots", u64::from(is_new && record.snapshot != before.snapshot));
         self.tally.add("hashes saved ahead of a commit", u64::from(is_new && record.result_hash != before.result_hash));
         self.tally.add("stores changed", u64::from(is_new && record.is_closing));
+        let has_costs = matches!(item, Item::Entry(it) if matches!(it.body, Body::Agree { costs: Some(_), .. }));
+        self.tally.add("changes of shares", u64::from(has_costs));
         self.oracle.records.opens(self.now, &state);
         let is_routine = match item {
             Item::Entry(entry) => match &entry.body {

@@ -150,6 +150,7 @@ fn the_promises_hold_while_workers_add_up_passes() {
         let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
         assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
         assert!(summary.tally.of("second passes") > 0);
+        assert!(summary.tally.of("changes of shares") > 0);
         for what in ["passes after the second", "turns carried"] {
             assert!(!others.is_empty() || summary.tally.of(what) > 0, "the sample had no {what}");
         }
