@@ -129,8 +129,8 @@ pub struct Scenario {
     pub pace: Pace,
     /// Every tensor adds up over samples, and the workers say so as they join.
     pub additive: bool,
-    /// One worker in five doesn't say so.
-    pub has_plain_workers: bool,
+    /// One worker in so many doesn't say so.
+    pub plain_one_in: Option<usize>,
     pub until: Option<Step>,
     /// The program has two loops, and the first ends at this step.
     pub first_loop: Option<Step>,
@@ -251,7 +251,7 @@ impl Scenario {
             limits: Limits { min_workers, max_workers },
             pace: Pace { global_batch, limit, micro_batch },
             additive,
-            has_plain_workers: steps.is_multiple_of(6),
+            plain_one_in: steps.is_multiple_of(6).then_some(5),
             until: (ending == 1).then_some(Step(steps)),
             first_loop: (steps % 5 == 3).then_some(Step(steps / 2)),
             compute,

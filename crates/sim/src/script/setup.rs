@@ -238,7 +238,7 @@ impl Setup {
                 micro_batch: self.micro_batches.map(|(_, size)| size),
             },
             additive: self.additive,
-            has_plain_workers: false,
+            plain_one_in: None,
             speeds: Default::default(),
             until: self.last_step.map(Step),
             first_loop: self.first_loop.map(Step),

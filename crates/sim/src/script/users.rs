@@ -16,7 +16,7 @@ impl Script {
 
     /// Whether the workers that start from now on join with `additive=True`.
     pub fn set_additive(&mut self, additive: bool) {
-        self.cluster.world.scenario.additive = additive;
+        self.cluster.world.scenario.plain_one_in = (!additive).then_some(1);
     }
 
     /// Every worker calls `flush` after each of its attempts from now on.
