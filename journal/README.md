@@ -4,6 +4,7 @@ Each page has one decision: the problem, the options with their numbers, and wha
 scripts/journal_index.py writes this page from the title and the status at the top of each page.
 
 ## Decisions that stand
+- [Passes: a survivor keeps its work under a fixed batch](additive-passes.md)
 - [What names an attempt, and what opens one](attempts.md)
 - [Taking the audit off the step's path](audit-off-the-path.md)
 - [The window, and budgets of memory and disk](budgets.md)
@@ -60,7 +61,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Watching the job without slowing it](observability.md)
 - [One authority for what is committed](one-authority.md)
 - [One map of the pieces, and one list of the wanted ones](one-view-of-the-pieces.md)
-- [Passes: a survivor keeps its work under a fixed batch](passes.md)
+- [Fewer passes over a step's bytes](passes.md)
 - [Whom to wait for](patience.md)
 - [Measuring the peers fairly](peers.md)
 - [Shared memory that a GPU has pinned](pinned-memory.md)

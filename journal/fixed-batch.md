@@ -2,7 +2,7 @@
 
 Status: current.
 
-This is about loops without `additive=True`. With that flag, survivors now [add a second pass](passes.md).
+This is about loops without `additive=True`. With that flag, survivors now [add a second pass](additive-passes.md).
 
 ## The problem
 With `batch=`, survivors carry their gradients past a loss, and the lost samples are owed to the next step. With `global_batch=`, the step must still have all its samples.

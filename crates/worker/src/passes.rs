@@ -1,7 +1,7 @@
 //! The sum of a worker's passes in an additive job. The rules for keeping it are in the protocol's `worker/passes.rs`.
 //!
 //! A first pass is submitted like any step. A later one is written to scratch room beyond it, and each tensor is blended
-//! into the sum as it is published, by the arithmetic with which a host sums two workers. See journal/passes.md.
+//! into the sum as it is published, by the arithmetic with which a host sums two workers. See journal/additive-passes.md.
 
 use std::ops::Range;
 

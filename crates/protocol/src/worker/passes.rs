@@ -1,4 +1,4 @@
-//! When a worker keeps what it has computed for a step, although its hand has grown. See journal/passes.md.
+//! When a worker keeps what it has computed for a step, although its hand has grown. See journal/additive-passes.md.
 //!
 //! A *pass* is one run of the loop's body. In an additive job, the worker adds its passes up, and the host gets their sum
 //! as one contribution. So after a loss the loop is offered only the samples that are new to it.
