@@ -63,6 +63,14 @@ def test_programs_train_as_they_do_without_instep(cluster, front):
     compare(cluster, *(f"{front},{case}" for case in CASES[front]))
 
 
+def test_additive_programs_train_as_they_do_without_instep(cluster):
+    compare(
+        cluster,
+        "loop,4,event=loss,workers=3,additive=uneven,weight=tokens,scaler=yes,freezing=in_step,data=parquet",
+        "groups,4,event=loss,additive=yes,sizes=micro_batch,weight=tokens,clip=yes,data=tokens",
+    )
+
+
 def test_loader_processes_leave_a_samplers_order_alone(cluster):
     compare(cluster, "lightning,1,data=own_generator,processes=fresh")
 

@@ -28,6 +28,8 @@ _LOOPS = _COMMON | {
     "start": "no weights checkpoint",
     "ending": "advance commit",
 }
+# Under "uneven", each worker takes another time for a sample, and those times change in the middle of the job.
+_STEPS = _LOOPS | {"schedule": _LOOPS["schedule"] + " on_apply", "overlap": "yes no", "additive": "no yes uneven"}
 _TRAINERS = _COMMON | {
     # Under "split" a step has a single batch, so all workers but one are idle.
     "sizes": "accumulated split ranks",
@@ -43,10 +45,8 @@ _TRAINERS = _COMMON | {
     "length": "steps epochs",
 }
 _FRONTS = {
-    "loop": _LOOPS | {"schedule": _LOOPS["schedule"] + " on_apply", "accelerate": "no yes", "overlap": "yes no"},
-    "groups": _LOOPS
-    | {"schedule": _LOOPS["schedule"] + " on_apply", "overlap": "yes no"}
-    | {"group_size": "2 3 4", "sharded": "yes no"},
+    "loop": _STEPS | {"accelerate": "no yes"},
+    "groups": _STEPS | {"group_size": "2 3 4", "sharded": "yes no"},
     "diloco": _LOOPS | {"weight": "no tokens zero", "until": "exact rounded", "local": "optimizer no"},
     "trainer": _TRAINERS
     | {"schedule": "no linear cosine", "metrics": "loss computed", "callback": "no early_stopping window"},
@@ -68,6 +68,8 @@ class Exclusion(NamedTuple):
 _EXCLUSIONS = [
     # Somebody must be left to go on.
     Exclusion("loop groups diloco trainer lightning", {"workers": "1", "event": "loss pause"}),
+    # `join` refuses it.
+    Exclusion("loop groups", {"additive": "yes uneven", "sizes": "batch"}),
     # A sharded group takes a micro-batch for each of its processes at a time, and the global batch is 8.
     Exclusion("groups", {"sharded": "yes", "group_size": "3", "sizes": "micro_batch"}),
     # The manual does not say whether local steps that are dropped leave a trace in the inner optimizer's moments.

@@ -6,6 +6,7 @@ Each batch gets a random tag, which is submitted at its positions. So each updat
 import contextlib
 import functools
 import os
+import time
 from collections.abc import Iterator
 from typing import Any
 
@@ -13,7 +14,7 @@ import torch
 from torch.utils.data import DataLoader
 
 import instep.torch
-from harness import log
+from harness import local_rank, log
 
 from .case import STEPS_IN_EPOCH, Case
 from .compiling import compile_step
@@ -60,6 +61,8 @@ def _train(launch: Launch) -> None:
                 recipe.begin_step(step.number)
                 for loss in _losses(recipe, step, jobs_step, items, sizes.get("micro_batch", _POSITIONS)):
                     backward(scaler.scale(loss) if scaler else loss)
+                if case["additive"] == "uneven":
+                    _take_time(step)
                 launch.reach(jobs_step, is_after=False)
                 if getattr(step, case["ending"])() and step.number % (STEPS_IN_EPOCH * case.local_steps) == 0:
                     launch.reach(jobs_step, is_after=True)
@@ -69,6 +72,11 @@ def _train(launch: Launch) -> None:
             if case["evaluation"] != "aside":
                 _evaluate(recipe, job, stage)
     log("finished", step=job.applied, weights=recipe.weights())
+
+
+def _take_time(step: Any) -> None:
+    slowness = 1 + 2 * ((local_rank() + step.number // 9) % 2)
+    time.sleep(0.02 * slowness * len(step.samples))
 
 
 def _compile_steps(recipe: Recipe, outer: Any) -> None:
@@ -99,7 +107,7 @@ def _options(launch: Launch, recipe: Recipe) -> dict[str, Any]:
     if case.has("local"):
         options["local"] = [*recipe.optimizers, *recipe.schedulers]
     if case.front != "diloco":
-        return options | {"overlap": case.has("overlap")}
+        return options | {"overlap": case.has("overlap"), "additive": case.has("additive")}
     return options | {"local_steps": case.local_steps, "outer_optimizer": recipe.outer_optimizer(launch.rate_factor)}
 
 

@@ -334,6 +334,9 @@ def pytorch(job):
     batches = [samples[number] for number in range(1, last + 1)]
     used = [sample for batch in batches for sample in batch]
     job.expect("B4", len(set(used)) == len(used), "a sample is in two steps")
+    if job.settings.get("additive"):
+        is_whole = all(batch == list(range(31 * index, 31 * index + 31)) for index, batch in enumerate(batches))
+        job.expect("B4 D20", is_whole, "a step has not exactly the next 31 samples")
     ends = job.every("torch_done")
     job.expect("D21", ends and {end["outcome"] for end in ends} == {"finished"}, "not every loop has finished")
     for end in ends:
@@ -362,5 +365,6 @@ def plan():
     return {job.__name__: (layout, job) for job, layout in layouts.items()} | {
         "one_machine_with_a_store": (dict(hosts=1, each=8, store="file", size=10_000_000), one_machine),
         "large_pytorch": (dict(hosts=3, each=2, store="file", large=1_500_000, flags="--save snapshots"), pytorch),
+        "additive_pytorch": (dict(hosts=3, each=2, store="file", additive=True), pytorch),
         "mended_without_a_store": (dict(hosts=3, each=3, flags=PATIENT), loop_changes_state),
     }

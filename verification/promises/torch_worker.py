@@ -55,16 +55,25 @@ def main():
         record.write(json.dumps({"kind": kind, "at": time.monotonic(), **facts}) + "\n")
 
     def on_apply(update):
-        note("torch_apply", step=update.step, epoch=update.epoch, samples=update["used"].nonzero()[0].tolist())
+        used = update["used"].nonzero()[0]
+        samples = used.repeat(update["used"][used]).tolist()
+        note("torch_apply", step=update.step, epoch=update.epoch, samples=samples)
 
     def on_commit(receipt):
         note("torch_receipt", step=receipt.step)
 
-    model, optimizer, scheduler = build(json.loads(os.environ["SETTINGS"]).get("large", 0))
+    settings = json.loads(os.environ["SETTINGS"])
+    model, optimizer, scheduler = build(settings.get("large", 0))
     options = {"scheduler": scheduler, "clip_grad_norm": CLIP, "on_apply": on_apply, "on_commit": on_commit}
-    with instep.torch.join(model, optimizer, global_batch=7, **options) as job:
-        for step in job.steps(until=json.loads(os.environ["SETTINGS"])["until"]):
-            time.sleep(0.05)
+    options |= {"global_batch": 31, "additive": True} if settings.get("additive") else {"global_batch": 7}
+    with instep.torch.join(model, optimizer, **options) as job:
+        for step in job.steps(until=settings["until"]):
+            if settings.get("additive"):
+                note("torch_pass", step=step.number, samples=step.samples, kept=step.kept)
+                # The hosts' speeds differ threefold, and change places.
+                time.sleep(0.003 * len(step.samples) * (1 + (int(os.environ["NAME"][1:]) + step.number // 40) % 3))
+            else:
+                time.sleep(0.05)
             used = torch.zeros(POSITIONS, dtype=torch.int32)
             used[step.samples] = 1
             step.submit("used", used, "sum")
