@@ -84,6 +84,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Sharded and streamed data](sharded-data.md)
 - [Sharded and replicated models in a group](sharded-models.md)
 - [Two leaders, or two jobs, in a store that has lost records](shared-store.md)
+- [Shares by speed](shares.md)
 - [The simulator, and what it found](simulator.md)
 - [Copying a snapshot's slices](snapshot-copy.md)
 - [Proving a snapshot, and saving one while hosts are lost](snapshot-proof.md)
