@@ -1,4 +1,4 @@
-//! An operator's commands: `status`, `timeline`, `resize`, `evict` and `stop`.
+//! An operator's commands: `status`, `timeline`, `resize`, `evict`, `stop`, `resume`, `keep` and `require`.
 
 use std::cell::OnceCell;
 use std::io::{self, Write};
@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use instep_coordinator::{Client, Error, Figures, timeline};
 use instep_net::{Security, SecurityArgs};
 use instep_protocol::Step;
 use instep_protocol::commit::{CommitRecord, store_name};
 use instep_protocol::message::{Answer, Command};
+use instep_protocol::rollout::LONGEST_VERSION;
 use instep_protocol::trace::KEPT;
 use instep_storage::Disk;
 
@@ -89,6 +90,11 @@ impl Target {
         self.has_exited() && self.last_record().is_some_and(is_saved)
     }
 
+    /// That step, if the job on this machine has kept it before it exited.
+    fn step_at_rest(&self, step: Option<Step>) -> Option<Step> {
+        Some(self.last_record()?.kept.of_step(step?)?.step)
+    }
+
     /// Whether the job is one on this machine, and is not running.
     pub fn has_exited(&self) -> bool {
         self.dir.is_some() && self.coordinators().is_err()
@@ -121,7 +127,7 @@ pub fn why_no_leader(error: anyhow::Error) -> anyhow::Result<String> {
 pub struct Steering {
     #[command(flatten)]
     target: Target,
-    /// Give up if it isn't done by then [default: 60, and 600 for the final snapshot of `stop`].
+    /// Give up if it isn't done by then [default: 60, and 600 for the snapshot of `stop` or `keep`].
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u64>,
 }
@@ -141,7 +147,7 @@ impl Steering {
                 }
                 Ok(answer) => break answer,
                 Err(error) if awaits_leader && matches!(error.downcast_ref(), Some(Error::NoLeader(_))) => error,
-                // A standby may wait for many seconds before it takes over, as when that would lift a stop.
+                // A standby may wait for many seconds before it takes over, as on a starved machine.
                 Err(error) if self.target.expects_leader(client, &error) => error,
                 Err(error) => return Err(error),
             };
@@ -162,8 +168,11 @@ impl Steering {
                 Err(error) => return Err(error),
             }
         }
-        let Answer::Met(demand) = answer else { bail!("the leader's answer makes no sense") };
-        println!("{}", demand.change);
+        match answer {
+            Answer::Met(demand) => println!("{}", demand.change),
+            Answer::Done(outcome) => println!("{outcome}"),
+            _ => bail!("the leader's answer makes no sense"),
+        }
         Ok(ExitCode::SUCCESS)
     }
 
@@ -248,6 +257,21 @@ pub struct Evict {
     whom: String,
 }
 
+#[derive(clap::Args)]
+pub struct Require {
+    #[command(flatten)]
+    steering: Steering,
+    /// The --program-version of the hosts that are to stay.
+    #[arg(long, value_name = "TEXT", value_parser = program_version)]
+    program_version: String,
+}
+
+pub fn program_version(text: &str) -> anyhow::Result<String> {
+    let is_one_line = (1..=LONGEST_VERSION).contains(&text.chars().count()) && !text.contains(char::is_control);
+    ensure!(is_one_line, "must be one line of 1 to {LONGEST_VERSION} characters");
+    Ok(text.into())
+}
+
 pub fn status(args: Status) -> anyhow::Result<ExitCode> {
     let client = Client::new(args.target.security()?);
     let mut status = args.target.status(&client)?;
@@ -295,6 +319,11 @@ pub fn evict(args: Evict) -> anyhow::Result<ExitCode> {
     args.steering.propose(&client, Command::Evict(args.whom))
 }
 
+pub fn require(args: Require) -> anyhow::Result<ExitCode> {
+    let client = Client::new(args.steering.target.security()?);
+    args.steering.propose(&client, Command::Require(args.program_version))
+}
+
 pub fn stop(steering: Steering) -> anyhow::Result<ExitCode> {
     let (client, began) = (Client::new(steering.target.security()?), Instant::now());
     steering.propose(&client, Command::Stop)?;
@@ -303,4 +332,49 @@ pub fn stop(steering: Steering) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     steering.await_final_snapshot(&client, began)
+}
+
+pub fn resume(steering: Steering) -> anyhow::Result<ExitCode> {
+    let target = &steering.target;
+    if target.has_exited() && target.last_record().is_some() {
+        println!("a job on one machine goes on when its `instep run` is given again");
+        return Ok(ExitCode::SUCCESS);
+    }
+    steering.propose(&Client::new(target.security()?), Command::Resume)
+}
+
+/// Prints the number of the step that is kept, and nothing else, for a script to export.
+pub fn keep(Steering { target, timeout }: Steering) -> anyhow::Result<ExitCode> {
+    let (client, began) = (Client::new(target.security()?), Instant::now());
+    let (mut chosen, mut answered) = (None, None::<Instant>);
+    let step = loop {
+        let reason = match target.ask(&client, Command::Keep(chosen)) {
+            Ok(Answer::Kept(step)) => break step,
+            Ok(Answer::Keeping(step)) => {
+                (chosen, answered) = (Some(step), Some(Instant::now()));
+                format!("the snapshot of step {step}")
+            }
+            Ok(Answer::Waiting(reason)) => {
+                answered = Some(Instant::now());
+                reason
+            }
+            Ok(_) => bail!("the leader's answer makes no sense"),
+            Err(error) if target.has_exited() => break target.step_at_rest(chosen).ok_or(error)?,
+            // Without `--timeout`, a wrong address is reported within seconds.
+            Err(error) if answered.is_none() && timeout.is_none() && !target.expects_leader(&client, &error) => {
+                return Err(error);
+            }
+            Err(error) => format!("a leader ({})", why_no_leader(error)?),
+        };
+        let is_leaderless = timeout.is_none() && answered.unwrap_or(began).elapsed().as_secs() >= DEFAULT_TIMEOUT_S;
+        if is_leaderless || began.elapsed().as_secs() >= timeout.unwrap_or(DEFAULT_SNAPSHOT_TIMEOUT_S) {
+            bail!(
+                "no step is known to be kept, and one may yet be: gave up waiting for {reason}\n\
+                 hint: `instep status` says what the job waits for, and lists the kept steps"
+            );
+        }
+        sleep(RETRY_PAUSE);
+    };
+    println!("{step}");
+    Ok(ExitCode::SUCCESS)
 }

@@ -26,6 +26,7 @@ mod progress;
 mod scenario;
 pub mod script;
 mod speeds;
+mod steering;
 mod storage;
 mod sweep;
 mod waits;

@@ -52,6 +52,8 @@ pub enum Rarity {
     Ending,
     /// A global batch of up to 40 samples or micro-batches, whose workers add up their passes. Otherwise 1 run in 12, with a small batch.
     Additive,
+    /// An operator keeps steps, stops and resumes the job, and requires versions, during the faults. Otherwise no run.
+    Steered,
 }
 
 /// The kinds of fault, and of run, that a sweep has.
@@ -168,6 +170,8 @@ pub struct Scenario {
     pub storm: Duration,
     /// Disks may be lost beyond what is survived.
     pub reckless: bool,
+    /// See [`Rarity::Steered`].
+    pub is_steered: bool,
 }
 
 impl Scenario {
@@ -242,6 +246,7 @@ impl Scenario {
                 last: pick(rng, &[1, 2, 5, 100]),
             }),
             has_keep_flags: true,
+            is_steered: mix.always_has(Rarity::Steered),
             takeover_wait: ms(pick(rng, &[1_500, 3_000, 10_000])),
             // In a marathon, steps are so short that a worker which follows the members doesn't hash at each.
             devices: steps.is_multiple_of(3),

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use instep_protocol::Step;
 use instep_protocol::local::Ending;
 use instep_protocol::message::Rest;
-use instep_protocol::{Step, Time};
 
 use super::process::Simulated;
 use super::{Input, Worker, name};
@@ -33,10 +33,8 @@ impl Loop {
 }
 
 impl Worker {
-    pub fn is_sound_and_in_its_loop(&self, now: Time) -> bool {
-        let user = &self.user;
-        let is_wrong = user.drifted.is_some() || user.misreplayed || user.is_called_drifted;
-        !is_wrong && !self.resting && !user.noticed && user.hangs_until <= now
+    pub fn has_wrong_state(&self) -> bool {
+        self.user.drifted.is_some() || self.user.misreplayed || self.user.is_called_drifted
     }
 
     /// Whether `job.outcome` is true.
@@ -52,7 +50,7 @@ impl Worker {
             }
             Some(Ending::Stopped) if rest == Rest::Ended => {
                 demand!(
-                    world.operator.has_stopped,
+                    world.operator.has_stopped || world.steering.has_paused,
                     Saved as WrongAnswer,
                     "{who} stops, and no operator has stopped the job"
                 );
@@ -67,6 +65,7 @@ impl Worker {
                 // Its host may not have heard that an operator has taken the job back from its end.
                 let has_no_step_left =
                     has_reached(world.oracle.applied()) || world.is_over() || world.oracle.steps_given_up > 0;
+                let has_no_step_left = has_no_step_left || world.steering.has_paused;
                 demand!(has_no_step_left, Progress, "{who} stops at step {applied}, and its loop has steps to compute");
             }
             ending @ (Some(Ending::Preempted) | None) => {

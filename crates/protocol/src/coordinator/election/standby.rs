@@ -28,12 +28,6 @@ const USUAL_PULSE_GAP: Duration = ms(250);
 /// so a successor, which has to hear every host first, is given longer than the leader that it replaced.
 const PULSE_MARGIN: u32 = 4;
 const MOST_PULSE_DELAY: Duration = ms(1_000);
-/// A standby that would lift an operator's stop waits for longer than any other can.
-const BEFORE_LIFTING_A_STOP: Duration =
-    LAST_RESORT.saturating_mul(2).saturating_add(MOST_PULSE_DELAY.saturating_mul(PULSE_MARGIN));
-/// A stopped job's leader that would give way still moves the ledger this often. That leaves every standby that knows of
-/// the stop the time to take over, and none that would lift it.
-pub const STOPPED_PULSE_GAP: Duration = BEFORE_LIFTING_A_STOP.saturating_sub(ms(1_500));
 /// A pulse and an append may still be on their way when their leader dies.
 const MOVES_OF_A_DEAD_LEADER: u32 = 2;
 
@@ -47,6 +41,8 @@ pub struct Watch {
     quiet_reads: u32,
     /// How much later than usual the ledger has lately moved.
     late_pulses: PeakDelay,
+    /// The delay of the last move, if the read that showed it was slow itself. It counts once the ledger moves again.
+    unproven_delay: Duration,
     /// The hosts that have seen a term's leader exit, and when they said so.
     exit_reports: BTreeMap<HostId, (Term, Time)>,
 }
@@ -56,20 +52,23 @@ impl Watch {
         self.pulse.is_some()
     }
 
-    pub fn has_seen_live_leader(&self) -> bool {
+    fn has_seen_live_leader(&self) -> bool {
         self.moves > MOVES_OF_A_DEAD_LEADER
     }
 
     /// Returns whether the ledger has moved since the last page. The pulse of a leader that lacks hosts counts only until
-    /// this standby hears one.
-    pub fn handle_page(&mut self, cx: &Context, page: &Page) -> bool {
+    /// this standby hears one. The page was `asked` for at that time.
+    pub fn handle_page(&mut self, cx: &Context, page: &Page, asked: Time) -> bool {
         let seen = self.pulse.replace(page.pulse);
         let could_do_better = page.leader_lacks_hosts && cx.fleet.iter().any(|peer| peer.heard > self.moved);
         if seen.is_none_or(|seen| seen != page.pulse && !could_do_better) || !page.items.is_empty() {
             if seen.is_some() {
                 self.moves = (self.moves + 1).min(MOVES_OF_A_DEAD_LEADER + 1);
-                let delay = cx.since(self.moved).saturating_sub(USUAL_PULSE_GAP);
-                self.late_pulses.add(cx.now, delay.min(MOST_PULSE_DELAY));
+                // If etcd's leader is lost with ours, the last pulse shows only after etcd's election, and was not late.
+                let delay_at = |time: Time| time.saturating_sub(self.moved + USUAL_PULSE_GAP).min(MOST_PULSE_DELAY);
+                let proven = if cx.since(asked) < USUAL_PULSE_GAP { delay_at(cx.now) } else { delay_at(asked) };
+                let earlier = std::mem::replace(&mut self.unproven_delay, delay_at(cx.now));
+                self.late_pulses.add(cx.now, proven.max(earlier));
             }
             (self.moved, self.quiet_reads) = (cx.now, 0);
             return true;
@@ -105,11 +104,7 @@ impl Watch {
         let Context { job, config, .. } = cx;
         // Standbys wait for slightly different times, so that they seldom race. The order changes with every term.
         let jitter = ms(config.seed.rotate_left(job.term.0 as u32 % 64) % 100);
-        let deference = match (job.stopped && !cx.has_seen_stop, is_misconfigured(cx)) {
-            (true, _) => BEFORE_LIFTING_A_STOP,
-            (false, true) => LAST_RESORT,
-            (false, false) => Duration::ZERO,
-        };
+        let deference = if is_misconfigured(cx) { LAST_RESORT } else { Duration::ZERO };
         if deference.is_zero() && self.has_leader_exited(cx) {
             return (jitter, 1);
         }
