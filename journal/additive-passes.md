@@ -29,3 +29,12 @@ So under a global batch, each sample position has a pattern, and a run of sample
 It also checks each offer's `kept` against the worker's own history. The PyTorch stand-in is not additive, since the adapter's weighted means add up only to within rounding.
 
 The simulator's oracle keeps each pass with its samples, weight, tensors and state, and sums the passes as if they were members. One run in 12 is additive, and all are under `--always additive`. A mean is NaN in every pass of weight zero, and in one other in 61.
+
+| planted bug | caught by |
+| --- | --- |
+| `pass-offered-twice`: the loop is offered its whole hand, and that is added to the kept sum | the sweep, and the checker |
+| `pass-added-twice`: the library adds a later pass to itself | the checker, as a wrong sum |
+| `tied-pass-kept` | the sweep |
+| `pass-outlives-a-load` | a script |
+
+The last needed two changes. With only the rule between attempts removed, 2,500 seeds and a script of a sole survivor found nothing: a load seldom comes straight after a larger hand, since the leader orders it only once the worker has ended its step. `worker/tests/passes.rs` has that order.

@@ -4,6 +4,7 @@ from .edits import Bug, Edit, never, scripted
 from .excuses import EXCUSES
 from .learners import LEARNERS
 from .leaving import LEAVING
+from .passes import PASSES
 from .recovery import RECOVERY
 from .retention import RETENTION
 from .scripted import SCRIPTED
@@ -254,6 +255,7 @@ BUGS = [
     *LEARNERS,
     *LEAVING,
     *EXCUSES,
+    *PASSES,
     Bug("needed-object-deleted", NEEDED_DELETED, "blackouts", ("simulator",)),
     Bug("one-copy-of-the-log", ONE_COPY_OF_LOG, "blackouts", ("simulator",)),
     Bug("lost-copies-not-replaced", COPIES_NOT_REPLACED, "blackouts", ("simulator",)),
