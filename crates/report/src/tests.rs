@@ -75,7 +75,7 @@ fn a_slow_host_counts_at_its_speed_and_is_healthy() {
     let slowdowns = [(-1.0, r#""slowdown","host":"h1","factor":2"#), (10.0, r#""slowdown","host":"h1","factor":4"#)];
     let scores = score(&slowdowns, every_half_second(0.0, 0.0, 1).chain(every_half_second(0.5, 20.0, 2)));
     // 20 + 5 + 2.5 worker-seconds could have given 55 batches, and `a` alone gave 40.
-    assert_eq!((scores.goodput, scores.healthy_removed), (Some(0.727), 1));
+    assert_eq!((scores.goodput, scores.healthy_removed), (Some(0.7273), 1));
 }
 
 #[test]

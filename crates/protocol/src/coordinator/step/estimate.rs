@@ -29,9 +29,13 @@ impl Estimate {
         self.0.drain(..self.0.len().saturating_sub(REMEMBERED));
     }
 
-    /// Of two it is the lower, since a step may be slow by accident, and not quick.
     pub fn median(&self) -> Option<f64> {
-        let mut sorted = Vec::from(self.0.clone());
+        self.median_of_last(REMEMBERED)
+    }
+
+    /// Of two it is the lower, since a step may be slow by accident, and not quick.
+    pub fn median_of_last(&self, count: usize) -> Option<f64> {
+        let mut sorted = Vec::from_iter(self.0.iter().rev().take(count).copied());
         sorted.sort_unstable_by(f64::total_cmp);
         sorted.get(sorted.len().checked_sub(1)? / 2).copied()
     }

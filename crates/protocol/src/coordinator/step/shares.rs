@@ -1,7 +1,7 @@
 //! When the shares of an additive job change, and by which costs they are then dealt. See journal/shares.md.
 //!
-//! New shares spoil what the workers have prefetched, so they must be worth that price. It is a quarter of a step, or as much
-//! more as the last changes were seen to cost.
+//! New shares spoil what the workers have prefetched, so they must be worth that price. It is a quarter of a step, up to half a
+//! second, or as much more as the last changes were seen to cost.
 //!
 //! | when | the shares change |
 //! | --- | --- |
@@ -24,8 +24,10 @@ use crate::shares::Cost;
 
 /// The part of each step whose waste is taken for noise.
 const TOLERATED: f64 = 0.01;
-/// The least price of new shares: this part of a step, and so many seconds.
-const LEAST_PRICE: (f64, f64) = (0.25, 0.05);
+/// The least price of new shares: this part of a step, within these bounds in seconds.
+const LEAST_PRICE: (f64, [f64; 2]) = (0.25, [0.05, 0.5]);
+/// Speeds drift with time and not with steps. So only the steps of so many milliseconds count, and at least so many steps.
+const RECENT: (u32, usize) = (10_000, 3);
 /// A guess at a joiner's speed is corrected at once if that wins the price back within so many steps.
 const SOON: f64 = 32.0;
 /// A step that was repeated is not measured, unless so many in a row were, as they are when steps are long and losses frequent.
@@ -73,7 +75,7 @@ impl Shares {
             return None;
         }
         self.wasted_s = 0.0;
-        self.costs(next.as_ref().unwrap_or(&job.membership))
+        self.costs(job, next.as_ref().unwrap_or(&job.membership))
     }
 
     /// Members are about to be removed from an attempt that has `lasted` so long. Those that are late may just be slow, and
@@ -99,7 +101,7 @@ impl Shares {
         if let Some((expected_s, took)) = self.expected_s.take().zip(times.iter().max()) {
             self.price.add((took.as_secs_f64() - expected_s).max(0.0));
         }
-        let Some(costs) = self.costs(&job.membership) else { return false };
+        let Some(costs) = self.costs(job, &job.membership) else { return false };
         // Both are judged by this step's own times, so shares that only follow the noise of earlier steps gain nothing.
         let lasts = |shares: Vec<u64>| {
             let each = shares.into_iter().zip(hands).zip(times);
@@ -110,18 +112,20 @@ impl Shares {
         let waste_s = present_s - best_s - TOLERATED * step_s;
         self.wasted_s = (self.wasted_s + waste_s).max(0.0);
         let was_guessed = !job.newcomers.is_empty() && !job.costs.is_empty();
-        let price_s = (LEAST_PRICE.0 * step_s).max(LEAST_PRICE.1).max(self.price.median().unwrap_or(0.0));
+        let (part, [lowest_s, highest_s]) = LEAST_PRICE;
+        let price_s = (part * step_s).clamp(lowest_s, highest_s).max(self.price.median().unwrap_or(0.0));
         let is_due = self.wasted_s >= price_s || (was_guessed && waste_s * SOON >= price_s);
         self.expected_s = is_due.then_some(best_s);
         is_due
     }
 
     /// By rank. A worker that has not been measured counts as another of its host, or else as the slowest member.
-    fn costs(&self, membership: &Membership) -> Option<Vec<Cost>> {
+    fn costs(&self, job: &JobState, membership: &Membership) -> Option<Vec<Cost>> {
+        let steps = RECENT.1.max((RECENT.0 / job.typical_ms.max(1)) as usize);
         let known = Vec::from_iter(membership.workers().map(|worker| {
             let of_host = || self.speeds.range(WorkerId { serial: 0, ..worker }..).next();
             let of_host = || of_host().filter(|(other, _)| other.host == worker.host).map(|(_, speed)| speed);
-            self.speeds.get(&worker).or_else(of_host)?.median()
+            self.speeds.get(&worker).or_else(of_host)?.median_of_last(steps)
         }));
         let quickest = known.iter().flatten().copied().reduce(f64::min)?;
         let slowest = known.iter().flatten().copied().reduce(f64::max)?;
@@ -164,12 +168,13 @@ mod tests {
             let times = Vec::from_iter(times);
             took_s += times.iter().max().unwrap().as_secs_f64();
             least_s += 1_024.0 / seconds.iter().map(|each| 1.0 / each).sum::<f64>();
-            let costs = shares.measure(&job, &times).then(|| shares.costs(&job.membership).unwrap());
+            let costs = shares.measure(&job, &times).then(|| shares.costs(&job, &job.membership).unwrap());
             if costs.is_some() {
                 (changes, shares.wasted_s) = (changes + 1, 0.0);
             }
             let step = job.next_step(Vec::new(), 0, 0, Default::default()).into();
-            let body = Body::Agree { step, proposal: None, listeners: Vec::new(), typical_ms: 0, costs };
+            let typical_ms = times.iter().max().unwrap().as_millis() as u32;
+            let body = Body::Agree { step, proposal: None, listeners: Vec::new(), typical_ms, costs };
             job.apply(&job.entry(body)).unwrap();
         }
         (changes, least_s / took_s)
@@ -199,6 +204,13 @@ mod tests {
     fn shares_change_less_often_if_that_makes_the_loaders_start_again() {
         let (cheap, dear) = (run(0.0, drifting), run(2.0, drifting));
         assert!(dear.0 * 2 <= cheap.0 && dear.1 > 0.8, "{cheap:?}, {dear:?}");
+    }
+
+    #[test]
+    fn long_steps_are_dealt_by_their_last_few() {
+        let swing = |rank, step| 1.0 + 0.1 * (f64::from(step) / 4.0 + f64::from(rank)).sin();
+        let (_, efficiency) = run(0.0, |rank, step| 0.15 * swing(rank, step));
+        assert!(efficiency > 0.91, "{efficiency}");
     }
 
     #[test]
