@@ -1,6 +1,7 @@
 """With `additive=True`, a survivor computes only its new samples, and the results stay those of one process."""
 
 import collections
+import time
 
 import ml_dtypes
 import numpy as np
@@ -117,3 +118,23 @@ def make_mistakes():
 @pytest.mark.parametrize("processes", [None, 2])
 def test_what_passes_cannot_add_up_is_refused_in_the_first_step(cluster, processes):
     cluster.finish(cluster.host(make_mistakes, processes=processes, patience=600))
+
+
+def train_at(speed):
+    with instep.join({"w": np.zeros(1)}, lambda update: None, global_batch=GLOBAL_BATCH, additive=True) as job:
+        for step in job.steps():
+            time.sleep(len(step.samples) * (0.04 if speed == "slow" else 0.005))
+            step.submit("samples", np.array([len(step.samples)]), "sum")
+            step.advance()
+
+
+def test_a_slow_host_gets_a_small_share_and_the_status_shows_it(cluster):
+    def is_uneven(status):
+        shares = {host["name"]: host["share"] for host in status["hosts"] if host["share"]}
+        return len(shares) == 2 and shares[slow.name] * 2 < GLOBAL_BATCH - shares[slow.name]
+
+    cluster.coordinator(patience=600)
+    cluster.host(train_at, 1, {"speed": "quick"})
+    slow = cluster.host(train_at, 1, {"speed": "slow"})
+    epoch = cluster.wait_members(2, timeout=240)["epoch"]
+    assert cluster.wait_status(is_uneven, "uneven shares", timeout=240)["epoch"] == epoch
