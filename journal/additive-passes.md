@@ -22,6 +22,18 @@ A *pass* is one run of the loop's body. The worker adds its passes up in shared 
 | the type of the sum | The tensor's, or a wider one. | The tensor's. A wider sum would need its own room and a last pass to narrow it. It would save a rounding only from the third pass on. |
 | the trainers and DiLoCo | | They don't take the flag. The trainers tie every step, and DiLoCo keeps its local steps by itself. |
 
+## What a later pass costs
+One worker of four submitted 200 MiB in 50 tensors of float32, on 8 cores of a busy machine. Each row of later passes has three losses in one run.
+
+| pass | time in `submit` |
+| --- | --- |
+| a first one, after the first step | 12 to 58 ms, mostly about 25 |
+| a later one, blended through a partial of 4 MiB and a result of as much, as a group's copies were | 393 to 491 ms |
+| a later one, blended in pieces of 32 KiB that stay in the cache | 62 to 122 ms |
+
+A blend reads two tensors and writes one, on top of the copy into scratch room. That is two and a half times the traffic of a first pass, so little is left to gain. The bits are the same, and a group's copies now go this way too.
+Nothing was measured on a real accelerator.
+
 ## The checks
 The stand-in's gradient was a function of the worker and its samples, and the checker recomputed each mean to the bit. Sums of such gradients are not exact in bfloat16 from the third pass on, and a lost history can't be recomputed without knowing its passes.
 

@@ -19,7 +19,7 @@ use crate::kernel::{self, Block, Factor, Form, OverflowAt, Source, non_finite};
 const EXACT_WEIGHTS: u64 = 1 << 24;
 
 /// How many times a member's tensor counts under `op`. At 0 the tensor is not read, so even a NaN in it does no harm.
-fn weight_in(contributor: &Contributor, op: Op) -> Weight {
+pub(crate) fn weight_in(contributor: &Contributor, op: Op) -> Weight {
     match op.unrounded() {
         Op::SampleMean => contributor.weight,
         Op::Broadcast(root) if contributor.rank != root => Weight::ZERO,
@@ -40,7 +40,7 @@ impl Totals {
     /// The divisor and the scale of a sum whose terms have this total `weight` in a `sample_mean`.
     ///
     /// Unless members set their weights, no partial outweighs the step's samples, so all have the same scale.
-    fn divisor(self, op: Op, weight: Weight) -> Factor {
+    pub(crate) fn divisor(self, op: Op, weight: Weight) -> Factor {
         if op.is_rounded() {
             // Partials may be rounded up, so they get twice the room.
             let unrounded = self.divisor(op.unrounded(), weight);

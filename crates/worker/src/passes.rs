@@ -141,12 +141,10 @@ pub(crate) unsafe fn combine(
     // No partial of it is sent anywhere.
     let unrounded = Signature { op: signature.op.unrounded(), ..signature.clone() };
     let combination = Combination::new(unrounded, contributors, samples);
-    let overflows = |range: Range<u64>| {
-        let Some(result) = combination.result(range.clone(), tensor) else { return true };
-        // SAFETY: the caller's promise. The ranges don't overlap, each is read before it is written, and they end within
-        // the tensor's padding.
-        shm::copy_past_cache(unsafe { memory.get_mut(target + range.start, result.len() as u64) }, &result);
-        false
+    let write = |offset: u64, piece: &[u8]| {
+        // SAFETY: the caller's promise. The pieces don't overlap, and each is read before it is written.
+        unsafe { memory.get_mut(target + offset, piece.len() as u64) }.copy_from_slice(piece);
     };
+    let overflows = |range: Range<u64>| !combination.stream(range, tensor, write);
     !crate::parallel::combine(work, combination.ranges(), overflows, |one, other| one || other)
 }
