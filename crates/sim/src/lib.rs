@@ -25,6 +25,8 @@ mod processor;
 mod progress;
 mod scenario;
 pub mod script;
+mod speeds;
+mod steering;
 mod storage;
 mod sweep;
 mod waits;

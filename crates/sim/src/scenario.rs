@@ -13,6 +13,7 @@ use instep_protocol::membership::Limits;
 use instep_reduce::{Striping, Tuning};
 
 use crate::nemesis::Fault;
+use crate::speeds::Speeds;
 use crate::world::ms;
 
 /// The longest fault of all. It outlasts every timeout in the protocol.
@@ -51,6 +52,8 @@ pub enum Rarity {
     Ending,
     /// A global batch of up to 40 samples or micro-batches, whose workers add up their passes. Otherwise 1 run in 12, with a small batch.
     Additive,
+    /// An operator keeps steps, stops and resumes the job, and requires versions, during the faults. Otherwise no run.
+    Steered,
 }
 
 /// The kinds of fault, and of run, that a sweep has.
@@ -128,13 +131,14 @@ pub struct Scenario {
     pub pace: Pace,
     /// Every tensor adds up over samples, and the workers say so as they join.
     pub additive: bool,
-    /// One worker in five doesn't say so.
-    pub has_plain_workers: bool,
+    /// One worker in so many doesn't say so.
+    pub plain_one_in: Option<usize>,
     pub until: Option<Step>,
     /// The program has two loops, and the first ends at this step.
     pub first_loop: Option<Step>,
 
     pub compute: Duration,
+    pub speeds: Speeds,
     pub latency: Duration,
     pub tuning: Tuning,
     pub lanes: u16,
@@ -166,6 +170,8 @@ pub struct Scenario {
     pub storm: Duration,
     /// Disks may be lost beyond what is survived.
     pub reckless: bool,
+    /// See [`Rarity::Steered`].
+    pub is_steered: bool,
 }
 
 impl Scenario {
@@ -220,6 +226,7 @@ impl Scenario {
         let saves_every = mix.always_has(Rarity::SaveEvery);
         let intervals: &[u64] = if overtakes { &[3, 4, 6, 10] } else { &[1, 2, 3, 5, 10] };
         let shared_ledger = shared && !embedded;
+        let additive = is_always_additive || matches!(global_batch, Some(8 | 10 | 12));
         Self {
             coordinators: if shared_ledger { pick(rng, &[1, 2, 2, 3]) } else { 1 },
             crews,
@@ -239,6 +246,7 @@ impl Scenario {
                 last: pick(rng, &[1, 2, 5, 100]),
             }),
             has_keep_flags: true,
+            is_steered: mix.always_has(Rarity::Steered),
             takeover_wait: ms(pick(rng, &[1_500, 3_000, 10_000])),
             // In a marathon, steps are so short that a worker which follows the members doesn't hash at each.
             devices: steps.is_multiple_of(3),
@@ -247,11 +255,12 @@ impl Scenario {
             copies: pick(rng, &[1, 2, 2, 3, 3, 3]),
             limits: Limits { min_workers, max_workers },
             pace: Pace { global_batch, limit, micro_batch },
-            additive: is_always_additive || matches!(global_batch, Some(8 | 10 | 12)),
-            has_plain_workers: steps.is_multiple_of(6),
+            additive,
+            plain_one_in: steps.is_multiple_of(6).then_some(5),
             until: (ending == 1).then_some(Step(steps)),
             first_loop: (steps % 5 == 3).then_some(Step(steps / 2)),
             compute,
+            speeds: if additive { Speeds::draw(rng, machines) } else { Speeds::default() },
             latency: Duration::from_micros(if marathon { 200 } else { pick(rng, &[200, 1_000, 4_000]) }),
             zones: if steps % 7 < 5 { 1 } else { steps as usize % 7 - 3 },
             grouping: match if has_delegates { 1 } else { steps % 4 } {

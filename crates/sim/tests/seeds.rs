@@ -127,6 +127,20 @@ fn the_promises_hold_while_steps_are_kept() {
 }
 
 #[test]
+fn the_promises_hold_while_an_operator_steers() {
+    const FIRST: u64 = 6_100_000;
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    for other in [None, Some(Rarity::Kept), Some(Rarity::SaveEvery)] {
+        let rarities = other.into_iter().chain([Rarity::Steered]).collect();
+        let summary = sweep(FIRST..FIRST + 200, &Mix::Always(rarities, Box::new(Mix::Full)), cores);
+        let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+        assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
+        assert!(summary.tally.of("steps kept on request") > 100 && summary.tally.of("resumes") > 30);
+        assert!(summary.tally.of("hosts that left for a version") > 10);
+    }
+}
+
+#[test]
 fn the_promises_hold_while_planned_rounds_are_summed_ahead() {
     const FIRST: u64 = 4_000_000;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
@@ -150,6 +164,7 @@ fn the_promises_hold_while_workers_add_up_passes() {
         let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
         assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
         assert!(summary.tally.of("second passes") > 0);
+        assert!(summary.tally.of("changes of shares") > 0);
         for what in ["passes after the second", "turns carried"] {
             assert!(!others.is_empty() || summary.tally.of(what) > 0, "the sample had no {what}");
         }

@@ -8,9 +8,11 @@ use super::persist::{copying, disk_snapshots, segments};
 use super::workers::Worker;
 use super::{Action, Exit, Host, Link};
 use crate::Time;
+use crate::WorkerId;
 use crate::evaluation::EvaluationReply;
 use crate::job_state::Body;
 use crate::local::ToWorker;
+use crate::membership::Proposal;
 use crate::message::{Reachable, Report, ToHost, ToLeader};
 
 impl Host {
@@ -29,6 +31,10 @@ impl Host {
         }
         match message {
             ToHost::Welcome { record, store, is_in_herd, ages } => {
+                if record.stopped && self.cx.job.job.is_none() {
+                    let warning = "the job is stopped, so this host takes no step. To go on, run `instep resume` and then start the hosts";
+                    self.cx.out.push_back(Action::Warn(warning.into()));
+                }
                 self.ages.merge(ages);
                 self.supply.handle_welcome(is_in_herd);
                 self.handle_welcome(link, *record, store);
@@ -64,6 +70,13 @@ impl Host {
                     // It can only be a leader that has gone back without a new welcome.
                     self.cx.send(ToLeader::Ahead);
                     return self.handle_unlinked(link);
+                }
+                if let Some(Proposal { rollout: Some(rollout), evict, .. }) = entry.body.proposal()
+                    && evict.contains(&WorkerId::all_on(self.cx.id()))
+                {
+                    let warning =
+                        format!("this host leaves, since the job requires version {} of the program", rollout.version);
+                    self.cx.out.push_back(Action::Warn(warning));
                 }
                 match entry.body {
                     Body::Agree { .. } => self.check_paces(),
@@ -204,6 +217,7 @@ impl Host {
             ToHost::Evict(serials) => self.for_workers(&serials, Worker::give_notice),
             ToHost::MustReach(peer) => {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);
+                self.must_reach.retain(|other| other.id != peer.id);
                 self.must_reach.push(peer);
             }
             ToHost::TestLine(test) => self.line_tests.handle_request(&mut self.cx, test),

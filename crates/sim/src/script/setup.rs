@@ -228,6 +228,7 @@ impl Setup {
             forgets_save_flag: false,
             keep: self.keep,
             has_keep_flags: true,
+            is_steered: false,
             limits: Limits {
                 min_workers: self.min_workers,
                 max_workers: if self.spares > 0 { members } else { u32::MAX },
@@ -238,7 +239,8 @@ impl Setup {
                 micro_batch: self.micro_batches.map(|(_, size)| size),
             },
             additive: self.additive,
-            has_plain_workers: false,
+            plain_one_in: None,
+            speeds: Default::default(),
             until: self.last_step.map(Step),
             first_loop: self.first_loop.map(Step),
             compute: self.compute.mul_f64(perturbation.compute),

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use instep_protocol::local::AttemptStart;
 use instep_protocol::saved::part_hash;
 use instep_protocol::tensor::{DType, Key, Op, Signature};
-use instep_protocol::{Step, encode};
+use instep_protocol::worker::LocalAttempt;
+use instep_protocol::{Step, WorkerId, encode};
 
 use crate::oracle::Pass;
 use crate::world::{Pid, World};
@@ -88,7 +89,11 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
         None => {}
     }
 
-    let compute = world.about(world.scenario.compute);
+    let compute = if world.is_steady && world.scenario.additive {
+        world.scenario.compute.mul_f64(0.98 + 0.04 * world.rng.f64())
+    } else {
+        world.about(world.scenario.compute)
+    };
     let mut script = VecDeque::from([Move::Compute(compute / 2)]);
     if world.one_in(6) {
         script.push_back(Move::Tie);
@@ -116,6 +121,19 @@ pub fn write(world: &mut World, step: Step, mistake: Option<Mistake>) -> VecDequ
     }
     script.extend(last_look.into_iter().chain([Move::Finish]));
     script
+}
+
+/// In an additive job, compute takes a time that follows the worker's samples and its machine's speed.
+pub fn follow_speed(script: &mut VecDeque<Move>, world: &World, worker: WorkerId, attempt: &LocalAttempt<Bytes>) {
+    let start = attempt.start();
+    let even_shares =
+        (attempt.pass().len() * attempt.members().len() as u64) as f64 / start.total_samples.max(1) as f64;
+    let slowdown = world.scenario.speeds.slowdown(world.homes[worker.host.boot as Pid], world.now);
+    for next in script.iter_mut().filter(|_| world.scenario.additive) {
+        if let Move::Compute(time) = next {
+            *time = time.mul_f64(even_shares.min(2.0) * slowdown);
+        }
+    }
 }
 
 /// A round of 256 KiB shortly before the end of the compute, which varies by 2%, and the last round of as much.

@@ -66,7 +66,12 @@ struct Shared {
 
 impl Watch {
     /// Watches the state that `apply` has just left, before `step`, if that is possible and pays. Returns whether it does.
-    pub fn arm(&mut self, step: Step, result: Arc<Flat<'static>>, keep: impl FnOnce() -> Option<KeptArrays>) -> bool {
+    pub(crate) fn arm(
+        &mut self,
+        step: Step,
+        result: Arc<Flat<'static>>,
+        keep: impl FnOnce() -> Option<KeptArrays>,
+    ) -> bool {
         assert!(self.armed.is_none(), "the last result is still watched");
         if result.bytes < LEAST_BYTES || !self.balance.should_watch() {
             return false;
@@ -128,19 +133,26 @@ impl Watch {
         }
     }
 
+    /// Whether the watch is paused, and the state is the result. Its pages were all still protected when the pause began.
+    pub(crate) fn is_paused_on(&self, now: &Flat<'_>) -> bool {
+        self.armed.as_ref().and_then(|armed| armed.paused.as_ref()).is_some_and(|frozen| frozen.is_unwritten(now))
+    }
+
     fn with_result<T>(&mut self, look: impl FnOnce(&Frozen, &Protection) -> T) -> Option<T> {
         self.resume();
         self.guard.as_ref().filter(|_| self.armed.is_some())?.shared.with_result(look)
     }
 
     /// Whether the state is in the watched arrays, and nothing has been written to them. It doesn't look for lost pages.
-    pub fn is_unwritten(&mut self, now: &Flat<'_>) -> bool {
+    pub(crate) fn is_unwritten(&mut self, now: &Flat<'_>) -> bool {
         self.with_result(|frozen, _| frozen.is_unwritten(now)) == Some(true)
     }
 
     /// Whether the state is sure to be the watched result: it is unwritten, and none of its pages was discarded or remapped.
-    pub fn is_untouched(&mut self, now: &Flat<'_>) -> bool {
-        self.with_result(|frozen, protection| frozen.is_unwritten(now) && frozen.is_protected(protection)) == Some(true)
+    pub(crate) fn is_untouched(&mut self, now: &Flat<'_>) -> bool {
+        self.is_paused_on(now)
+            || self.with_result(|frozen, protection| frozen.is_unwritten(now) && frozen.is_protected(protection))
+                == Some(true)
     }
 
     /// `None` if no result is watched, or if some of its pages were discarded or remapped before it was hashed.

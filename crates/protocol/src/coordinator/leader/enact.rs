@@ -34,7 +34,8 @@ impl Leader {
                     self.planner.learn(cx, &mut self.catalogue, negotiation.take_observation());
                 }
                 self.timing.handle_agreed(cx, step, self.negotiation.as_mut());
-                if let Some(trace) = self.timing.traces.newest().filter(|trace| trace.step == step.step) {
+                let is_whole = !self.negotiation.as_ref().is_some_and(Negotiation::may_be_partial);
+                if let Some(trace) = self.timing.traces.newest().filter(|trace| trace.step == step.step && is_whole) {
                     self.thin_lines.handle_step(cx, trace, step.bytes());
                 }
                 self.culprits.handle_commit();
@@ -58,7 +59,7 @@ impl Leader {
             Body::Retry { cause: Cause::Mismatch(_), .. } if cx.config.embedded => {}
             Body::Retry { cause, .. } => cx.note(format!("step {} runs again: {cause}", cx.job.agreed.next())),
             Body::Finish => cx.note(format!("finished at step {}", cx.job.agreed)),
-            Body::Closed | Body::Damaged(_) => {}
+            Body::Closed | Body::Damaged(_) | Body::Resumed(_) => {}
             Body::StateChanged | Body::ProgramWrong => cx.note(format!("warning: {}", changed_state::cause(cx))),
             Body::Deserted => cx.note(format!("the members have left their loops after step {}", cx.job.agreed)),
             Body::ReplayLimit(Some(limit)) => {

@@ -21,6 +21,7 @@ use super::membership::admission::Admission;
 use super::membership::failure_detector::FailureDetector;
 use super::membership::joining::Joining;
 use super::membership::thin_lines::ThinLines;
+use super::operator::decisions;
 use super::operator::view::LeaderView;
 use super::shared::lateness::lateness;
 use super::shared::members;
@@ -36,6 +37,7 @@ use super::step::negotiation::Negotiation;
 use super::step::non_finite::NonFiniteSteps;
 use super::step::planner::Planner;
 use super::step::retry_policy::RetryPolicy;
+use super::step::shares::Shares;
 use super::step::timing::Timing;
 use crate::catalogue::Catalogue;
 use crate::clock::ms;
@@ -77,6 +79,7 @@ pub struct Leader {
     non_finite: NonFiniteSteps,
     evaluations: Evaluations,
     pub timing: Timing,
+    shares: Shares,
     last_chores: Time,
     archive_copies: ArchiveCopies,
 }
@@ -110,6 +113,7 @@ impl Leader {
             non_finite: NonFiniteSteps::default(),
             evaluations: Evaluations::default(),
             timing: Timing::new(cx.now),
+            shares: Shares::default(),
             last_chores: Time::ZERO,
             archive_copies: ArchiveCopies::default(),
         }
@@ -128,6 +132,7 @@ impl Leader {
             durability: &self.durability,
             culprits: &self.culprits,
             timing: &self.timing,
+            successors: &self.admission.successors,
         }
     }
 
@@ -293,6 +298,7 @@ impl Leader {
         }
         if cx.since(self.last_chores) >= ms(50) {
             self.last_chores = cx.now;
+            decisions::watch_move(cx, &self.view());
             self.archive_copies.advance(cx);
             // No commit record has the hash of an unlogged step, and a newcomer may have to be compared with it.
             if !members::has_state(cx) || (cx.job.has_unlogged_steps() && !cx.job.newcomers.is_empty()) {

@@ -88,6 +88,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         min_workers: job.limits.min_workers,
         max_workers: Some(job.limits.max_workers).filter(|most| *most != u32::MAX),
         hosts,
+        rollout: leader.and_then(|leader| leader.successors.status(cx)),
         refused: cx.refusals.recent(cx.now),
         epochs: job.history.iter().cloned().collect(),
         removals: view.removals.recent(cx.now),
@@ -377,6 +378,7 @@ fn survives(cx: &Context, protection: Protection) -> String {
 }
 
 fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
+    let shares = cx.job.shares_by_host();
     let host = |peer: &crate::coordinator::shared::fleet::Peer| {
         let (info, roster) = (peer.info(), peer.roster.clone().unwrap_or_default());
         let crew = cx.job.membership.host(info.id);
@@ -396,6 +398,7 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             name: info.name.clone(),
             address: info.address.clone(),
             zone: Some(info.zone.clone()).filter(|zone| !zone.is_empty()),
+            program_version: peer.hello.program_version.clone(),
             delegate: None,
             silent_ms: cx.since(peer.heard).as_millis() as u64,
             disk_failing: peer.beat.disk_failing,
@@ -403,6 +406,7 @@ fn hosts(cx: &Context, leader: &LeaderView) -> Vec<HostStatus> {
             catching_up: peer.beat.catching_up.filter(|_| cx.fleet.is_heard(cx.now, info.id)),
             cannot_reach: cannot_reach(cx, leader, info.id),
             thin_line: peer.beat.thin_line,
+            share: shares.get(&info.id).copied(),
             network: NetworkCounts {
                 messages: peer.activity.moved()[Flow::Messages],
                 handshakes: peer.activity.moved()[Flow::Handshakes],

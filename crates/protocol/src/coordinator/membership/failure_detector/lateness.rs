@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use super::noticed::has_notice;
 use super::reputation::{Reputation, Reputations};
 use crate::audit::{Duty, time_to_hash};
 use crate::clock::ms;
@@ -17,10 +18,13 @@ use crate::coordinator::shared::members::Census;
 use crate::cursor::Samples;
 use crate::membership::{HostMembers, Proposal};
 use crate::removal::RemovalCause;
+use crate::shares::Cost;
 use crate::{Step, Time, WorkerId, notice};
 
 /// Whoever is dealt the samples of a late member gets this many more doublings of its limit, since they may be the cause.
 const DOUBLINGS_FOR_SAMPLES: u32 = 2;
+/// A joiner of an additive job gets this many, since its first share is dealt before its speed is known.
+const DOUBLINGS_FOR_A_GUESS: u32 = 2;
 /// The longest that the job waits for its last veteran to replay a disputed step.
 const LONGEST_REPLAY: Duration = ms(300_000);
 /// How long before its `timeout` a member without samples takes over, unless that is over a quarter of it.
@@ -109,6 +113,8 @@ impl LateMembers {
 
     /// How long a member may keep the others waiting, given the usual limit and the doublings that its own past has earned.
     fn allowed(&self, cx: &Context, worker: WorkerId, limit: Duration, doublings: u32) -> Duration {
+        let is_share_a_guess = cx.job.newcomers.contains(&worker) && cx.job.could_get_less(worker);
+        let doublings = doublings.max(if is_share_a_guess { DOUBLINGS_FOR_A_GUESS } else { 0 });
         // A worker that needs ever longer looks like one that needs a little more. A single long task, such as a compilation,
         // ends while it is out.
         let for_its_past = (limit * (1 << doublings)).min((lateness(cx) * RETURNING.0).max(RETURNING.1));
@@ -130,11 +136,16 @@ impl LateMembers {
     /// Members that the job is quicker without, asked once for each commit.
     pub fn add_stragglers(&mut self, cx: &Context, reputations: &mut Reputations, proposal: &mut Proposal) {
         let job = &cx.job;
-        let runner = |(worker, hand): (WorkerId, &Samples)| {
+        let runner = |((worker, hand), cost): ((WorkerId, &Samples), Cost)| {
             let known = reputations.get(worker).is_some_and(Reputation::is_on_trial);
-            Runner { worker, samples: hand.len(), known }
+            Runner { worker, samples: hand.len(), cost, known }
         };
-        let members: Vec<Runner> = job.membership.workers().zip(job.assignment.by_rank.iter()).map(runner).collect();
+        let members: Vec<Runner> =
+            job.membership.workers().zip(&job.assignment.by_rank).zip(job.costs_by_rank()).map(runner).collect();
+        if job.is_additive() {
+            // A smaller share is the remedy for these.
+            members.iter().filter(|it| it.samples > job.pace.unit()).for_each(|it| self.stragglers.excuse(it.worker));
+        }
         let most = self.most_waiting_since.unwrap_or(cx.now).saturating_sub(self.opened);
         let spare = members.len().saturating_sub(proposal.leave.len() + job.min_members());
         // Those who wait for a step's commit begin the next one after those who advance, however quick they are.
@@ -354,7 +365,7 @@ fn is_rank_0(cx: &Context, worker: WorkerId) -> bool {
 }
 
 /// What each member was doing, by the last heartbeats.
-fn activities<'a>(cx: &'a Context) -> impl Iterator<Item = (WorkerId, Activity)> + 'a {
+pub fn activities<'a>(cx: &'a Context) -> impl Iterator<Item = (WorkerId, Activity)> + 'a {
     let hands = &cx.job.assignment.by_rank;
     let has_samples = hands.iter().any(|hand| !hand.is_empty());
     let members = cx.job.membership.hosts.iter().flat_map(|crew| reported_activities(cx, crew));
@@ -382,14 +393,11 @@ fn reported_activities<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Itera
 
 /// Whether a member that has been told to leave waits for others in the open attempt.
 fn is_any_waiting_to_leave(cx: &Context) -> bool {
-    waiting(cx).any(|worker| {
-        let roster = cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
-        roster.is_some_and(|roster| roster.going.contains(&worker.serial))
-    })
+    waiting(cx).any(|worker| has_notice(cx, worker))
 }
 
 /// The members of a crew that waited in a `flush` or a `commit`, by the last heartbeat.
-fn flushing<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = WorkerId> + 'a {
+pub fn flushing<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item = WorkerId> + 'a {
     let beat = cx.fleet.get(crew.host.id).map(|peer| &peer.beat);
     crew.workers().filter(move |worker| beat.is_some_and(|beat| beat.flushing.contains(&worker.serial)))
 }
