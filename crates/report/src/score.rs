@@ -11,8 +11,9 @@ use serde::Serialize;
 use crate::account::Account;
 use crate::environment::{CpuSteal, SlowestHost, StoreUse};
 use crate::figures::{Spread, millis, rounded};
-use crate::network::PerStep;
+use crate::network::{NetworkBytes, PerStep};
 use crate::page::Series;
+use crate::program::CalmPace;
 use crate::removals;
 use crate::stalls::{self, Stall};
 use crate::usage::Usage;
@@ -21,6 +22,10 @@ use crate::usage::Usage;
 pub struct Scores {
     /// `None` when there is no compute, and so no limit to what a fleet could do.
     pub goodput: Option<f64>,
+    /// What a user's program is measured against.
+    pub calm_pace: Option<CalmPace>,
+    /// For such a program, see [`Yield::time_in_steps`].
+    pub time_in_steps: Option<f64>,
     pub duration_s: f64,
     pub steps: usize,
     pub samples: u64,
@@ -39,6 +44,7 @@ pub struct Scores {
     /// The terms that began after the first sample of the leader's status.
     pub leader_changes: u64,
     pub per_step: Option<PerStep>,
+    pub bytes: Option<NetworkBytes>,
     /// Times that a worker under no fault had an applied step taken out of its state.
     pub reloads: usize,
     /// Times that a sole survivor replayed a step whose result nobody else could confirm. They are not among `reloads`.
@@ -76,6 +82,8 @@ pub struct Yield<'a> {
     pub workload: &'a Workload,
     pub account: &'a Account,
     pub timeline: &'a Timeline,
+    /// Of a user's program.
+    pub calm_pace: Option<CalmPace>,
 }
 
 impl Yield<'_> {
@@ -100,8 +108,28 @@ impl Yield<'_> {
         known + unknown.sum::<f64>()
     }
 
+    /// The share of the able workers' time that they spent as members in steps, each counted as its epoch's median step.
+    /// Unlike goodput, it doesn't rise when survivors get the cores of lost workers.
+    pub fn time_in_steps(&self, time: &Range<u64>) -> Option<f64> {
+        let commits = self.commits(time);
+        let median_ms = |commits: &[Commit]| {
+            let gaps =
+                Spread::of(commits.array_windows().map(|[one, next]| millis(&(one.at_us..next.at_us))).collect());
+            (gaps.count > 0).then_some(gaps.p50)
+        };
+        let overall_ms = median_ms(commits)?;
+        let epochs = commits.chunk_by(|one, next| one.epoch == next.epoch);
+        let busy_ms =
+            epochs.map(|epoch| median_ms(epoch).unwrap_or(overall_ms) * (epoch.len() * epoch[0].members) as f64);
+        let able_s = self.able_s(time);
+        able_s.is_normal().then(|| rounded((busy_ms.sum::<f64>() / 1e3 / able_s).min(1.0)))
+    }
+
     pub fn goodput(&self, time: &Range<u64>) -> Option<f64> {
-        let ideal = self.able_s(time) * 1e3 / self.workload.step.compute_ms * self.workload.starting_share();
+        let ideal = match self.calm_pace {
+            Some(calm) => self.able_s(time) * calm.samples_per_s / calm.workers as f64,
+            None => self.able_s(time) * 1e3 / self.workload.step.compute_ms * self.workload.starting_share(),
+        };
         let samples: u64 = self.commits(time).iter().map(|commit| commit.samples).sum();
         ideal.is_normal().then(|| rounded(samples as f64 / ideal))
     }
@@ -115,8 +143,12 @@ impl Scores {
     pub fn of(workload: &Workload, account: &Account, events: &[Record], timeline: &Timeline) -> Self {
         let (first, last) = (timeline.commits.first(), timeline.commits.last());
         let start_us = account.started_us.max(first.map(|commit| commit.at_us)).or(account.launched_us).unwrap_or(0);
-        let window = start_us..account.ended_us.or(last.map(|commit| commit.at_us)).unwrap_or(0).max(start_us);
-        let run = Yield { workload, account, timeline };
+        // A program that has ended is noticed a moment later, and that time is no stall.
+        let ended_us = account.ended_us.filter(|_| account.cut_short_by.is_none());
+        let window = start_us..ended_us.or(last.map(|commit| commit.at_us)).unwrap_or(0).max(start_us);
+        let calm = &timeline.commits[..timeline.commits.partition_point(|commit| commit.at_us <= start_us)];
+        let calm_pace = account.command.as_ref().and_then(|_| CalmPace::of(calm));
+        let run = Yield { workload, account, timeline, calm_pace };
         let commits = run.commits(&window);
         let per_s = |count: usize| rounded(count as f64 * 1e3 / millis(&window).max(1.0));
 
@@ -142,6 +174,8 @@ impl Scores {
         let resume = account.resume.as_ref().and_then(|(label, at_us)| Some(*at_us..*timeline.admitted_us.get(label)?));
         Self {
             goodput: run.goodput(&window).or((workload.step.compute_ms > 0.0).then_some(0.0)),
+            calm_pace,
+            time_in_steps: calm_pace.and_then(|_| run.time_in_steps(&window)),
             duration_s: rounded(millis(&window) / 1e3),
             steps: commits.len(),
             samples: commits.iter().map(|commit| commit.samples).sum(),
@@ -155,6 +189,7 @@ impl Scores {
             healthy_removed: healthy_removed_labels.len(),
             leader_changes: terms().max().zip(terms().min()).map_or(0, |(last, first)| last - first),
             per_step: PerStep::of(events.iter().filter(|it| window.contains(&it.t_us)).filter_map(status_of)),
+            bytes: NetworkBytes::of(events.iter().filter(|it| window.contains(&it.t_us)).filter_map(status_of)),
             reloads: timeline.reloads.len(),
             replays: timeline.replays.len(),
             refusals: timeline.refusals,
