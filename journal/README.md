@@ -23,6 +23,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [DiLoCo](diloco.md)
 - [A host's disk: what a synced write costs](disk.md)
 - [Making a drill's faults real](drill-faults.md)
+- [Drills of a user's own program](drills-of-a-program.md)
 - [Releasing a step before the ledger has it](early-release.md)
 - [What "finished" means](end-of-a-loop.md)
 - [Sharing an evaluation out](evaluation.md)
@@ -52,6 +53,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Steps of a gigabyte](large-steps.md)
 - [When a host with one of the last copies may exit](last-copies.md)
 - [The ledger: one round trip, and a member that goes silent](ledger.md)
+- [The log of the loss](log-of-the-loss.md)
 - [No commit waits for a listing of the kept steps](long-listings.md)
 - [The manual](manual.md)
 - [Whom a mismatch hurts](mismatch.md)

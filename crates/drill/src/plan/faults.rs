@@ -91,7 +91,9 @@ impl World {
             action.events.extend(self.slowdown_event(seat.node));
             for (slot, place) in seat.slots.iter().enumerate() {
                 let Some(label) = place.label.clone() else { continue };
-                action.orders.push((seat.node, Order::Launch { label, factor: self.factor(index, slot) }));
+                action
+                    .orders
+                    .push((seat.node, Order::Launch { label, slot: slot as u32, factor: self.factor(index, slot) }));
                 place
                     .fault
                     .iter()
