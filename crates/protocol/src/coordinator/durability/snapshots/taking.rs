@@ -14,9 +14,10 @@ use super::sources::{Sources, is_gone};
 use crate::audit::Finding;
 use crate::clock::ms;
 use crate::coordinator::durability::replication::placement::Ring;
+use crate::coordinator::durability::store::put_rate::most_writers;
 use crate::coordinator::shared::members::is_leaving;
 use crate::coordinator::{Context, StoreRequest};
-use crate::message::{Order, Sink, SnapshotReport, ToHost};
+use crate::message::{Order, Sink, SnapshotReport, ToHost, WholeCopyOrder};
 use crate::piece::{ObjectName, PIECE_HEADER_BYTES, Replicas};
 use crate::saved::{MOST_PARTS, Manifest, slice_count, slice_range};
 use crate::transfer::{STALL, is_straggler};
@@ -104,14 +105,17 @@ pub struct WriteFailure {
 
 impl Taking {
     /// Sends the orders. With `hold`, the user's loop waits until the slices are copied.
+    /// The last snapshot began `since_last` ago.
     pub fn begin(
         cx: &mut Context,
         sources: Sources,
         state_bytes: u64,
         hold: bool,
+        since_last: Duration,
         earlier: Option<Interrupted>,
     ) -> Self {
-        let Sources { step, copiers, hashers, comparison, old_state } = sources;
+        let given_count = sources.slice_count();
+        let Sources { step, copiers, hashers, comparison, old_state, whole_copy } = sources;
         let (random, required) = (cx.random(), cx.sink());
         let mut ring = Ring::new(copiers.iter().map(|(host, _)| host), random);
         let is_paced = earlier.as_ref().is_some_and(|it| it.slices.calls_for_pacing());
@@ -119,8 +123,10 @@ impl Taking {
         let (id, count, revision) = match &earlier {
             Some(earlier) => (earlier.manifest.id, earlier.slices.count(), earlier.revision + 1),
             None => {
-                let shares = (ring.len() as u64).max(if is_paced { PACED_SLICES } else { 1 });
-                (Manifest::new_id(cx.job.commit.id.generation, random), slice_count(state_bytes, shares), 0)
+                let most = if required == Sink::Store { most_writers(since_last) } else { u64::MAX };
+                let shares = (ring.len() as u64).min(most).max(if is_paced { PACED_SLICES } else { 1 });
+                let count = given_count.unwrap_or_else(|| slice_count(state_bytes, shares));
+                (Manifest::new_id(cx.job.commit.id.generation, random), count, 0)
             }
         };
         // A slice that is bound for a store needs a second holder, or the loss of its writer would cost the snapshot.
@@ -135,7 +141,8 @@ impl Taking {
         }
 
         let owner = cx.job.commit.owner();
-        let blank = Order { owner, snapshot: id, step, revision, count, hold, required, ..Order::default() };
+        let blank =
+            Order { owner, snapshot: id, step, revision, count, hold, required, whole_copy, ..Order::default() };
         let mut orders: BTreeMap<HostId, Order> = BTreeMap::new();
         for (host, from) in copiers {
             orders.insert(host.id, Order { slices: slices.awaited_from(host.id), from, ..blank.clone() });
@@ -199,6 +206,10 @@ impl Taking {
     /// Whether no worker has passed, and the loops of all may have had the state borrowed.
     pub fn may_all_have_borrowed(&self, finding: &Finding) -> bool {
         self.proof.may_all_have_borrowed(finding)
+    }
+
+    pub fn makes_whole_copies(&self) -> bool {
+        self.orders.values().next().is_some_and(|order| order.whole_copy == Some(WholeCopyOrder::Make))
     }
 
     pub fn is_being_written_by(&self, host: HostId) -> bool {
@@ -481,6 +492,27 @@ mod tests {
     use crate::membership::HostInfo;
 
     #[test]
+    fn snapshots_in_quick_succession_are_spread_over_fewer_of_512_hosts() {
+        let slices = |state_bytes, since_last| {
+            let mut cx = Coordinator::new(Config { store: Some("s3://bucket".into()), ..Config::default() }).cx;
+            Arc::make_mut(&mut cx.job.commit).store.clone_from(&cx.config.store);
+            let host = |disk| (HostInfo { id: HostId { disk, boot: 0 }, ..HostInfo::default() }, vec![1]);
+            let sources = Sources {
+                step: Step(0),
+                copiers: (0..512).map(host).collect(),
+                hashers: BTreeMap::new(),
+                comparison: Comparison::Shares,
+                old_state: None,
+                whole_copy: None,
+            };
+            Taking::begin(&mut cx, sources, state_bytes, false, since_last, None).slices.count()
+        };
+        assert_eq!(slices(1_600 << 20, ms(4_000)), 512);
+        assert_eq!(slices(1_600 << 20, ms(200)), 160);
+        assert_eq!(slices(16 << 30, ms(200)), 1_024);
+    }
+
+    #[test]
     fn a_second_snapshot_of_a_step_that_has_left_the_log_has_that_steps_cursor_and_not_the_newest() {
         let mut cx = Coordinator::new(Config::default()).cx;
         let (attempt, cursor) = (AttemptId { index: 4, hash: 4 }, Cursor { next: 40, ..Cursor::default() });
@@ -494,8 +526,9 @@ mod tests {
             hashers: BTreeMap::new(),
             comparison: Comparison::Whole,
             old_state: None,
+            whole_copy: None,
         };
-        let second = Taking::begin(&mut cx, sources, 1, true, None).manifest;
+        let second = Taking::begin(&mut cx, sources, 1, true, Duration::ZERO, None).manifest;
         assert_eq!((second.attempt, second.cursor), (attempt, cursor));
     }
 }
