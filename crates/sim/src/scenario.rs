@@ -13,6 +13,7 @@ use instep_protocol::membership::Limits;
 use instep_reduce::{Striping, Tuning};
 
 use crate::nemesis::Fault;
+use crate::speeds::Speeds;
 use crate::world::ms;
 
 /// The longest fault of all. It outlasts every timeout in the protocol.
@@ -49,6 +50,8 @@ pub enum Rarity {
     Planned,
     /// The loop has a last step, so that faults also strike a job that has finished. Otherwise 1 run in 8.
     Ending,
+    /// A global batch of up to 40 samples or micro-batches, whose workers add up their passes. Otherwise 1 run in 12, with a small batch.
+    Additive,
     /// An operator keeps steps, stops and resumes the job, and requires versions, during the faults. Otherwise no run.
     Steered,
 }
@@ -126,11 +129,16 @@ pub struct Scenario {
     pub copies: u32,
     pub limits: Limits,
     pub pace: Pace,
+    /// Every tensor adds up over samples, and the workers say so as they join.
+    pub additive: bool,
+    /// One worker in so many doesn't say so.
+    pub plain_one_in: Option<usize>,
     pub until: Option<Step>,
     /// The program has two loops, and the first ends at this step.
     pub first_loop: Option<Step>,
 
     pub compute: Duration,
+    pub speeds: Speeds,
     pub latency: Duration,
     pub tuning: Tuning,
     pub lanes: u16,
@@ -207,6 +215,10 @@ impl Scenario {
         });
         let steps = rng.u64(1..=(storm.as_millis() / (compute.as_millis() + 10)) as u64);
         let global_batch = (rng.u32(..3) == 0).then(|| rng.u64(1..=12));
+        let is_always_additive = mix.always_has(Rarity::Additive);
+        let micro_batch = (is_always_additive && rng.u32(..3) == 0).then_some(3);
+        let global_batch =
+            if is_always_additive { Some(rng.u64(1..=40) * micro_batch.unwrap_or(1)) } else { global_batch };
         let ending = if mix.always_has(Rarity::Ending) { 1 } else { rng.u32(..8) };
         let limit = (ending == 0).then(|| steps * global_batch.unwrap_or(workers.into()) + rng.u64(..3));
         let share = pick(rng, &[2, 3, 5, 8, 12]);
@@ -214,6 +226,7 @@ impl Scenario {
         let saves_every = mix.always_has(Rarity::SaveEvery);
         let intervals: &[u64] = if overtakes { &[3, 4, 6, 10] } else { &[1, 2, 3, 5, 10] };
         let shared_ledger = shared && !embedded;
+        let additive = is_always_additive || matches!(global_batch, Some(8 | 10 | 12));
         Self {
             coordinators: if shared_ledger { pick(rng, &[1, 2, 2, 3]) } else { 1 },
             crews,
@@ -241,10 +254,13 @@ impl Scenario {
             borrows: !marathon && steps % 7 < 2,
             copies: pick(rng, &[1, 2, 2, 3, 3, 3]),
             limits: Limits { min_workers, max_workers },
-            pace: Pace { global_batch, limit, micro_batch: None },
+            pace: Pace { global_batch, limit, micro_batch },
+            additive,
+            plain_one_in: steps.is_multiple_of(6).then_some(5),
             until: (ending == 1).then_some(Step(steps)),
             first_loop: (steps % 5 == 3).then_some(Step(steps / 2)),
             compute,
+            speeds: if additive { Speeds::draw(rng, machines) } else { Speeds::default() },
             latency: Duration::from_micros(if marathon { 200 } else { pick(rng, &[200, 1_000, 4_000]) }),
             zones: if steps % 7 < 5 { 1 } else { steps as usize % 7 - 3 },
             grouping: match if has_delegates { 1 } else { steps % 4 } {

@@ -53,6 +53,8 @@ pub enum Record {
         process: usize,
         value: f64,
     },
+    /// A tensor of a later pass could not be added to the earlier passes, and is not in the queue.
+    Stray,
 }
 
 pub struct Entry {
@@ -130,6 +132,7 @@ pub struct Table {
     /// The entries in the arena's queue, in its order.
     pub published: Vec<usize>,
     pub queued: u64,
+    pub has_stray: bool,
 }
 
 impl Table {
@@ -164,6 +167,7 @@ impl Table {
                 self.queued = queued;
             }
             Record::Weight { process, value } => self.weights[process] = Some(value),
+            Record::Stray => self.has_stray = true,
         }
     }
 
