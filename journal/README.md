@@ -4,6 +4,7 @@ Each page has one decision: the problem, the options with their numbers, and wha
 scripts/journal_index.py writes this page from the title and the status at the top of each page.
 
 ## Decisions that stand
+- [Passes: a survivor keeps its work under a fixed batch](additive-passes.md)
 - [What names an attempt, and what opens one](attempts.md)
 - [Taking the audit off the step's path](audit-off-the-path.md)
 - [The window, and budgets of memory and disk](budgets.md)
@@ -90,6 +91,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Sharded and streamed data](sharded-data.md)
 - [Sharded and replicated models in a group](sharded-models.md)
 - [Two leaders, or two jobs, in a store that has lost records](shared-store.md)
+- [Shares by speed](shares.md)
 - [The simulator, and what it found](simulator.md)
 - [Copying a snapshot's slices](snapshot-copy.md)
 - [Proving a snapshot, and saving one while hosts are lost](snapshot-proof.md)
