@@ -136,7 +136,7 @@ fn the_promises_hold_while_an_operator_steers() {
         let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
         assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
         assert!(summary.tally.of("steps kept on request") > 100 && summary.tally.of("resumes") > 30);
-        assert!(summary.tally.of("hosts that left for a version") > 0);
+        assert!(summary.tally.of("hosts that left for a version") > 10);
     }
 }
 

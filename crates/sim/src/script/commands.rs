@@ -107,7 +107,11 @@ impl Script {
     pub fn ask(&mut self, command: Command) -> Answer {
         let (pid, now) = (self.cluster.leader().expect("a coordinator leads").pid, self.now());
         let leader = self.cluster.controls[pid].as_mut().expect("it is running");
-        leader.machine.handle_command(now, command)
+        let answer = leader.machine.handle_command(now, command);
+        if let Answer::Keeping(step) = answer {
+            self.cluster.world.steering.chosen.insert(step);
+        }
+        answer
     }
 
     /// Coordinators that start from now on get another job's `--store`.

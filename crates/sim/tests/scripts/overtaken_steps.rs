@@ -7,7 +7,7 @@ use instep_protocol::Step;
 use instep_protocol::coordinator::SaveMode;
 use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
-use instep_protocol::message::{Answer, DecisionKind};
+use instep_protocol::message::{Answer, Command, DecisionKind};
 use instep_sim::script::{Request, Route, Script, Setup, StoreId, ms, secs};
 
 const EVERY: u64 = 20;
@@ -207,12 +207,10 @@ fn a_step_that_an_operator_asks_for_meanwhile_or_afterwards_is_waited_for() {
             if !is_overtaken {
                 expect_it_kept(job);
             }
-            let asked = job.ledger().agreed.next();
-            job.begin_keep();
-            let is_requested = |step: &Step| *step >= asked && !step.0.is_multiple_of(EVERY);
-            job.expect_within(secs(30), "both are kept", |job| {
-                is_kept(job) && job.status().kept.iter().any(is_requested)
-            });
+            let Answer::Keeping(asked) = job.ask(Command::Keep(None)) else { panic!("it is not being kept") };
+            run_until_agreed(job, asked.0 + 1);
+            let kept = &job.ledger().commit.kept;
+            assert!(is_kept(job) && (kept.of_step(asked).is_some() || kept.policy.wants(asked)));
         });
     }
 }
