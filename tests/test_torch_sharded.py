@@ -187,7 +187,8 @@ def test_each_of_eight_processes_moves_at_most_a_tenth_more_than_its_share(clust
     cluster.finish(cluster.host(count_bytes_of_many_tensors, processes=8, patience=300), timeout=400)
     for process, way in itertools.product(range(8), ["to host", "to device"]):
         later = [it for it in cluster.events("counted", process=process) if it.step > 1]
-        assert len(later) == 4 and 1 <= sum(it.counts[way] / it.share for it in later) / 4 <= 1.1, later
+        shares = [it.counts[way] / it.share for it in later]
+        assert len(shares) == 4 and min(shares) >= 1 and sum(shares) / 4 <= 1.1, later
 
 
 def train_while_a_snapshot_drains(**fields):
