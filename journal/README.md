@@ -155,6 +155,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Long sweeps of the new design](runs/long-sweeps.md)
 - [Measurements up to 759261fb](runs/performance.md)
 - [Runs of the check of the promises, after 759261fb](runs/promises.md)
+- [A review of stops, kept steps, rollouts, drills and the log of the loss](runs/review-of-steering.md)
 - [The soak](runs/soak.md)
 - [An independent test of delegates and early release](runs/tested-delegates-and-early-release.md)
 - [An independent review of joins from memory, commits by snapshot and zones](runs/tested-joins-snapshots-and-zones.md)
@@ -191,6 +192,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Second readings: what the reviews themselves changed](readings/reviews.md)
 - [Second readings: tests of pace, and tests that a rule has replaced](readings/rules-and-paces.md)
 - [Second readings: the launcher, the commands and the end of a job](readings/shells.md)
+- [Second reading: stops, kept steps, groups and sweeps](readings/steering-and-speed.md)
 - [Second readings: the store and the disks](readings/storage.md)
 - [Second readings: a second worker's hash in place of a survivor's replay](readings/survivor.md)
 - [Second readings: the changes since 05eda2c](readings/sweeps.md)

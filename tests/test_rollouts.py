@@ -7,6 +7,7 @@ import time
 import pytest
 
 import instep
+from harness import wait_until
 from test_fork import BATCH, exported, train, weights_after
 from test_monitoring import BROWSER
 
@@ -63,6 +64,35 @@ def test_a_bad_new_version_leaves_the_old_hosts_training(cluster, options):
     status = cluster.wait_committed(cluster.wait_members(2)["committed"] + 25)
     assert all(host.running for host in old) and status["rollout"]["replaced_workers"] == 0
     assert "host-2 with version bad" in (screen := cluster.attempt("status").stdout) and "is broken" in screen
+
+
+def train_and_drift(drifts):
+    """Its replays are right, so the difference shows only once it is a member."""
+    state = {"w": 0}
+
+    def apply(update):
+        state["w"] += 1 + (drifts and not update.replayed)
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps():
+            time.sleep(0.02)
+            step.advance()
+
+
+class OutvotedError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OutvotedError, reason="The members that are on trial are the majority.")
+def test_a_version_that_drifts_does_not_outvote_the_old_members(cluster):
+    cluster.coordinator(store=cluster.store(), patience=600, min_workers=2)
+    old = [cluster.host(train_and_drift, args={"drifts": False}, program_version="good") for _ in range(2)]
+    cluster.wait_committed(3)
+    cluster.operate("require", "--program-version", "bad")
+    new = cluster.host(train_and_drift, 5, {"drifts": True}, program_version="bad")
+    wait_until(lambda: not all(host.running for host in [*old, new]), "a host to exit", 120)
+    if not all(host.running for host in old):
+        raise OutvotedError
 
 
 @pytest.mark.parametrize("text", ["", "two\nlines", "x" * 101], ids=["empty", "lines", "long"])

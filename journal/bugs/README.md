@@ -37,6 +37,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
+- [A new version that drifts outvotes the old members](new-version-outvotes-the-old.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
 - [Saving a step's change to a module's extra state lost steps, and was undone](saving-a-steps-extra-state-is-undone.md)
 - [A store that is slow to answer](slow-first-byte.md)
