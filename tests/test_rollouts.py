@@ -89,6 +89,8 @@ def test_a_version_that_drifts_does_not_outvote_the_old_members(cluster):
     old = [cluster.host(train_and_drift, args={"drifts": False}, program_version="good") for _ in range(2)]
     cluster.wait_committed(3)
     cluster.operate("require", "--program-version", "bad")
+    # So the new workers take their first step together, however slowly they start.
+    cluster.operate("resize", "--min-workers", 7)
     new = cluster.host(train_and_drift, 5, {"drifts": True}, program_version="bad")
     wait_until(lambda: not all(host.running for host in [*old, new]), "a host to exit", 120)
     if not all(host.running for host in old):
