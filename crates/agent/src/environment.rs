@@ -1,7 +1,7 @@
 //! What a worker's environment says about its place, and the reminder for a program that has not joined.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::OwnedFd;
 use std::time::Duration;
 
@@ -41,11 +41,9 @@ pub struct Rendezvous {
 
 impl Rendezvous {
     pub fn new() -> io::Result<Self> {
-        let reservation =
-            rustix::net::socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
-        rustix::net::sockopt::set_socket_reuseaddr(&reservation, true)?;
-        rustix::net::bind(&reservation, &SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0))?;
-        let port = SocketAddrV4::try_from(rustix::net::getsockname(&reservation)?)?.port();
+        // PyTorch listens on every address, with IPv6 if the kernel has it. So the port must be free on all of them.
+        let reservation = reserve_port(AddressFamily::INET6).or_else(|_| reserve_port(AddressFamily::INET))?;
+        let port = SocketAddr::try_from(rustix::net::getsockname(&reservation)?)?.port();
         Ok(Self { socket: format!("@instep-group-{:016x}", crate::random()), port, _reservation: reservation })
     }
 
@@ -62,6 +60,20 @@ impl Rendezvous {
         variables.extend(std::env::var_os(GLOO_INTERFACE).is_none().then(|| (GLOO_INTERFACE, "lo".into())));
         variables
     }
+}
+
+/// Binds a port that the kernel chooses, on every address. IPv6 includes those of IPv4.
+fn reserve_port(family: AddressFamily) -> io::Result<OwnedFd> {
+    let socket = rustix::net::socket_with(family, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
+    rustix::net::sockopt::set_socket_reuseaddr(&socket, true)?;
+    let any = if family == AddressFamily::INET6 {
+        rustix::net::sockopt::set_ipv6_v6only(&socket, false)?;
+        Ipv6Addr::UNSPECIFIED.into()
+    } else {
+        Ipv4Addr::UNSPECIFIED.into()
+    };
+    rustix::net::bind(&socket, &SocketAddr::new(any, 0))?;
+    Ok(socket)
 }
 
 /// A program that never joins trains a separate copy in each worker, and looks healthy until it exits.
@@ -88,6 +100,22 @@ impl JoinReminder {
                  instep.transformers.Trainer or instep.lightning.InstepStrategy",
                 self.waited.as_secs()
             );
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn the_port_of_a_group_is_in_use_on_no_address() {
+        let others = Vec::from_iter((0..200).map(|_| TcpListener::bind("127.0.0.2:0").unwrap()));
+        let taken = Vec::from_iter(others.iter().map(|other| other.local_addr().unwrap().port()));
+        for _ in 0..2_000 {
+            assert!(!taken.contains(&Rendezvous::new().unwrap().port));
         }
     }
 }
