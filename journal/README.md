@@ -155,6 +155,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Long sweeps of the new design](runs/long-sweeps.md)
 - [Measurements up to 759261fb](runs/performance.md)
 - [Runs of the check of the promises, after 759261fb](runs/promises.md)
+- [An independent review of additive jobs](runs/review-additive.md)
 - [The soak](runs/soak.md)
 - [An independent test of delegates and early release](runs/tested-delegates-and-early-release.md)
 - [An independent review of joins from memory, commits by snapshot and zones](runs/tested-joins-snapshots-and-zones.md)

@@ -127,3 +127,27 @@ def test_local_steps_are_refused():
     options = {"local_steps": 2, "outer_optimizer": optimizer_of(model), "global_batch": 4}
     with pytest.raises(instep.UsageError, match="additive=True can't be used with local_steps="):
         instep.torch.join(model, optimizer_of(model), additive=True, **options)
+
+
+def train_batch_norm(micro_batch, is_frozen):
+    model = nn.Sequential(nn.Linear(3, 4), nn.BatchNorm1d(4))
+    with instep.torch.join(model, optimizer_of(model), global_batch=4, micro_batch=micro_batch, additive=True) as job:
+        model[1].train(not is_frozen)
+        for step in job.steps(until=2):
+            for inputs in inputs_of(step.samples).float().split(micro_batch or 4):
+                model(inputs).square().mean().mul(len(inputs) / len(step.samples)).backward()
+            step.advance()
+            log("applied", step=job.applied)
+
+
+def test_batch_norm_is_refused_before_the_first_step_if_a_pass_may_have_any_size(cluster):
+    host = cluster.host(train_batch_norm, args={"micro_batch": None, "is_frozen": False})
+    assert host.wait(240) != 0
+    assert "the BatchNorm '1' normalizes over its batch" in host.output()
+    assert not cluster.events("applied")
+
+
+@pytest.mark.parametrize(("micro_batch", "is_frozen"), [(2, False), (None, True)])
+def test_batch_norm_trains_in_micro_batches_or_frozen(cluster, micro_batch, is_frozen):
+    cluster.finish(cluster.host(train_batch_norm, args={"micro_batch": micro_batch, "is_frozen": is_frozen}))
+    assert cluster.events("applied")[-1].step == 2
