@@ -106,11 +106,20 @@ fn the_promises_hold_without_a_log() {
     const FIRST: u64 = 4_000_000;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     for (rarities, seeds) in [(vec![Rarity::SaveEvery], 800), (vec![Rarity::SaveEvery, Rarity::Kept], 200)] {
-        let summary = sweep(FIRST..FIRST + seeds, &Mix::Always(rarities, Box::new(Mix::Full)), cores);
-        let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
-        assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
-        assert!(summary.tally.of("records whose steps are in no log") > 1_000);
-        assert!(summary.tally.of("reloads after steps were given up") > 0);
+        let mix = Mix::Always(rarities, Box::new(Mix::Full));
+        // About one seed in 400 has such a reload, so the sweep goes on until it has met one.
+        let has_reloaded = (0..20).map(|batch| FIRST + batch * seeds).any(|first| {
+            let summary = sweep(first..first + seeds, &mix, cores);
+            let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+            assert!(
+                failures.is_empty(),
+                "run `cargo run --profile sim -p instep-sim --` with\n{}",
+                failures.join("\n")
+            );
+            assert!(summary.tally.of("records whose steps are in no log") > 1_000);
+            summary.tally.of("reloads after steps were given up") > 0
+        });
+        assert!(has_reloaded);
     }
 }
 
