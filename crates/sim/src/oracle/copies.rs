@@ -10,7 +10,8 @@ use std::time::Duration;
 use instep_protocol::commit::CommitRecord;
 use instep_protocol::lineage::Ballot;
 use instep_protocol::piece::PieceKey;
-use instep_protocol::{DiskId, Time};
+use instep_protocol::saved::Manifest;
+use instep_protocol::{DiskId, HostId, Time};
 use rustc_hash::FxHashMap;
 
 use super::{Violation, demand};
@@ -62,13 +63,24 @@ impl Copies {
     }
 }
 
+/// Whether a record names another snapshot, or the same one with other copies. To admit that a copy is lost is neither.
+fn is_news(old: &Manifest, new: &Manifest) -> bool {
+    let mut marked = old.clone();
+    for (was, is) in marked.replicas.iter_mut().flatten().zip(new.replicas.iter().flatten()) {
+        if *is == HostId::lost(was.disk) {
+            *was = *is;
+        }
+    }
+    marked != *new
+}
+
 impl World {
     /// The fleet's ledger takes a commit record that follows `before` in its term.
     pub fn note_copies(&mut self, before: &CommitRecord, record: &CommitRecord) {
         if record.store.is_some() || record.is_closing {
             return;
         }
-        let snapshot = record.snapshot.iter().filter(|_| record.snapshot != before.snapshot);
+        let snapshot = record.snapshot.iter().filter(|it| before.snapshot.as_ref().is_none_or(|old| is_news(old, it)));
         let segments = record.log.iter().rev().take_while(|segment| segment.last > before.step);
         let pieces = snapshot.flat_map(|it| it.locations()).chain(segments.flat_map(|it| it.locations()));
         let copies = &mut self.oracle.copies;
@@ -142,5 +154,27 @@ impl Cluster {
         let in_time = now < *since.get_or_insert(now) + REPLACED_WITHIN + copying;
         demand!(in_time, Saved, "a lost copy of {kind:?} {index} of step {step} is not replaced");
         Ok(false)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_change_of_a_snapshot_is_judged_except_the_mark_of_a_lost_copy() {
+        let host = |disk| HostId { disk, boot: 0 };
+        let snapshot = |id, hosts: &[HostId]| Manifest {
+            id,
+            replicas: vec![hosts.iter().copied().collect()],
+            ..Manifest::default()
+        };
+        let old = snapshot(1, &[host(1), host(2)]);
+        assert!(!is_news(&old, &old));
+        assert!(!is_news(&old, &snapshot(1, &[host(1), HostId::lost(2)])));
+        assert!(is_news(&old, &snapshot(2, &[host(1), HostId::lost(2)])));
+        assert!(is_news(&old, &snapshot(1, &[host(3), HostId::lost(2)])));
+        assert!(is_news(&old, &snapshot(1, &[host(1), HostId::lost(2), host(3)])));
+        assert!(is_news(&old, &snapshot(1, &[host(1)])));
     }
 }
