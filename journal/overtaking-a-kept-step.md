@@ -35,4 +35,4 @@ In the simulator, with a snapshot of 3 s, steps of 0.3 s and every 20th step kep
 `crates/sim/tests/scripts/overtaken_steps.rs` has that, and the faults.
 
 After the fix for joiners, 3,300 seeds of `--always overtaking` passed: 1,200 plain, and 700 each with `save-every`, `snapshots,ending` and `frozen-states`. Of 800 more, [one failed](bugs/kept-scrub-chases-new-steps.md). No step was timed on real processes.
-Of 700 seeds of `--always kept`, 10093 failed, as it does at 5bb1e376. It has no store, and is not traced: after an operator has accepted a loss, a slice is committed with two of three copies.
+Of 700 seeds of `--always kept`, 10093 failed, as it does at 5bb1e376. That was [a mistake of the oracle](bugs/oracle-takes-a-lost-copy-for-a-commit.md).

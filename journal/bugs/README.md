@@ -33,7 +33,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A drill failed a sound job on a slow machine](drill-fails-on-a-slow-machine.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
 - [A joiner can stay out while the store is short of room](joiner-stays-out-at-the-real-size.md)
-- [The scrub of kept steps can chase new ones, and not come back to the old](kept-scrub-chases-new-steps.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
@@ -551,6 +550,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [K33: Workers load the state again without need, after a takeover](k33-needless-reloads.md)
 - [K35: Without a store, an export fails if the job logs six times the state while it reads](k35-export-holds-the-log.md)
 - [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)
+- [The scrub of kept steps can chase new ones, and not come back to the old](kept-scrub-chases-new-steps.md)
 - [A step that is due to be kept is missed](kept-step-is-missed.md)
 - [After two ledgers, a job waited for ever for steps that its host had dropped, and named no command](kept-steps-that-a-rival-has-committed.md)
 - [The manual's etcd was open to the network](ks1-open-etcd.md)
@@ -625,6 +625,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A buffer that an optimizer or its hook changed was put back](optimizer-hook-changes-a-buffer.md)
 - [A job could not be resumed if its optimizer's load cleared a cache](optimizer-resets-a-cache-in-its-load.md)
 - [An optimizer's state in global containers was not saved](optimizer-state-in-globals.md)
+- [The oracle took the report of a lost copy for a new commit](oracle-takes-a-lost-copy-for-a-commit.md)
 - [An `OrderedDict` in the state lost its order in a load](order-of-an-ordered-dict.md)
 - [Overload made a wide job redial, remove hosts and change its leader](overload-feeds-itself.md)
 - [A kept step that was unsaved when 0.2.0 was killed is not kept](overtaken-step-of-0-2-0-is-not-kept.md)

@@ -90,6 +90,16 @@ fn a_lost_a_damaged_and_an_unreadable_slice_are_found() {
 }
 
 #[test]
+fn an_old_step_is_read_again_although_steps_are_kept_faster_than_they_are_read() {
+    Setup { keep: Some(KeepPolicy { every: 2, last: 10_000 }), timings: 1, ..setup(true) }.play(|job| {
+        let kept = first_kept(job);
+        job.run_for(secs(3));
+        job.make_unreadable(kept.locations().next().unwrap().object);
+        job.expect_within(secs(60), "it is reported", |job| !lists(job, &kept));
+    });
+}
+
+#[test]
 fn a_step_that_nobody_can_repair_is_reported_and_holds_up_neither_steps_nor_a_move() {
     for gets_store in [false, true] {
         setup(true).play(|job| {

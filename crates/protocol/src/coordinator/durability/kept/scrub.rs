@@ -71,6 +71,8 @@ pub struct KeptScrub {
     /// The slice whose turn it is. Each term begins with a random one, or a job that often changes its leader would never
     /// read the later ones.
     turn: Option<Portion>,
+    /// The step that was the newest when this round of turns began. It ends there, since steps may be kept faster than they are read.
+    last_of_round: Step,
     /// The read that is under way, with its call.
     reading: Option<(u64, Portion)>,
     failing_since: Option<Time>,
@@ -277,14 +279,19 @@ impl KeptScrub {
     fn next_in_turn(&mut self, cx: &mut Context) -> Option<Portion> {
         let committed = cx.committed.clone();
         let snapshots = Vec::from_iter(older(&committed));
-        let first = snapshots.first()?;
+        let (first, newest) = (snapshots.first()?, snapshots.last()?.step);
         let turn = *self.turn.get_or_insert_with(|| {
+            self.last_of_round = newest;
             let kept = snapshots[cx.random() as usize % snapshots.len()];
             Portion { snapshot: kept.id, index: cx.random() as u32 % (kept.hashes.len() as u32).max(1) }
         });
         if location(&committed, turn).is_none() {
-            let next = snapshots.iter().skip_while(|kept| kept.id != turn.snapshot).nth(1).unwrap_or(first);
-            self.turn = Some(Portion { snapshot: next.id, index: 0 });
+            let next = snapshots.iter().skip_while(|kept| kept.id != turn.snapshot).nth(1);
+            let next = next.filter(|kept| kept.step <= self.last_of_round);
+            if next.is_none() {
+                self.last_of_round = newest;
+            }
+            self.turn = Some(Portion { snapshot: next.unwrap_or(first).id, index: 0 });
         }
         self.turn
     }
