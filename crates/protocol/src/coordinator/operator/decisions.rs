@@ -45,8 +45,12 @@ pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
 }
 
 /// The operator may destroy the old place as soon as `instep store` returns.
+///
+/// The hosts of a job that has ended may say goodbye before the leader has looked, and their disks are the new place.
 fn is_new_place_filled(cx: &Context) -> bool {
-    cx.job.commit.snapshot.is_none() || Protection::of(cx).allows_commit(cx)
+    let has_ended = cx.job.has_ended() || cx.job.is_over();
+    let protection = if has_ended { Protection::for_agreed_steps(cx) } else { Protection::of(cx) };
+    cx.job.commit.snapshot.is_none() || protection.allows_commit(cx)
 }
 
 /// The hosts of a job that has ended may save its state and exit between two of the command's questions.
