@@ -187,7 +187,7 @@ def test_a_browser_shows_the_job_and_takes_no_name_for_markup(cluster):
     assert "CONSOLE" not in browser.stderr
     shown = re.search("<main.*</main>", browser.stdout, re.DOTALL)[0]
     assert '<dd id="waiting">a sign of life from host-1</dd>' in shown
-    assert '<dd id="program">no version on 2 hosts</dd>' in shown and "2 silent on host-1" in shown
+    assert '<dd id="program">no version on 2 of 2 hosts</dd>' in shown and "2 silent on host-1" in shown
     assert len(re.findall(r'title="rank \d, \S+: waiting', shown)) == 2
     assert len(re.findall(r'title="rank \d, \S+: silent', shown)) == 2
     assert "<span>&lt;img src=x&gt;</span>" in shown and "<span><img" not in shown

@@ -52,12 +52,6 @@ function removals({ removals_by_cause: counts }) {
   return commonest.map(([cause, count]) => `${number(count)} ${cause.replace("_", " ")}`).join(", ") || "none by this coordinator";
 }
 
-function program({ hosts, rollout }) {
-  const versions = Map.groupBy(hosts, (host) => host.program_version ?? "no version");
-  const counts = [...versions].map(([version, { length }]) => `${version} on ${number(length)} ${length === 1 ? "host" : "hosts"}`);
-  return [counts.join(", "), rollout && `${rollout.version} is required`].filter(Boolean).join("; ") || "–";
-}
-
 function scalar([name, points]) {
   const [step, value] = points.at(-1);
   const newest = html("small", {}, `${brief(value, 5)} at step ${number(step)}`);
@@ -133,7 +127,6 @@ function render({ status, figures, rates, history }) {
   show("refused", lastRefused(status));
   show("mismatch", lastMismatch(status));
   show("removals", removals(status));
-  show("program", program(status));
   const refused = status.refused.map((one) => `${one.host} was refused ${number(one.ago_ms / 1000)} s ago: ${one.reason}`);
   show("warnings", ...[...status.warnings, ...refused].map((text) => html("p", {}, text)));
   show("scalars", ...Object.entries(history.scalars).map(scalar));
