@@ -160,6 +160,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An independent test of lanes](runs/tested-lanes.md)
 - [The manual, followed by a new user](runs/tested-manual.md)
 - [An independent test of the migration from 759261fb](runs/tested-migration.md)
+- [An independent test of steps that overtake a kept step](runs/tested-overtaken-steps.md)
 - [An independent test of the work on speed, groups and `--save-every`](runs/tested-speed-work.md)
 - [Tries at breaking the fixes for wrong models](runs/tested-wrong-models.md)
 - [Runs of the checks up to 759261fb](runs/verification.md)
