@@ -155,6 +155,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Long sweeps of the new design](runs/long-sweeps.md)
 - [Measurements up to 759261fb](runs/performance.md)
 - [Runs of the check of the promises, after 759261fb](runs/promises.md)
+- [An independent review of additive jobs](runs/review-additive.md)
 - [A review of stops, kept steps, rollouts, drills and the log of the loss](runs/review-of-steering.md)
 - [The soak](runs/soak.md)
 - [An independent test of delegates and early release](runs/tested-delegates-and-early-release.md)
@@ -163,6 +164,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An independent test of lanes](runs/tested-lanes.md)
 - [The manual, followed by a new user](runs/tested-manual.md)
 - [An independent test of the migration from 759261fb](runs/tested-migration.md)
+- [An independent test of steps that overtake a kept step](runs/tested-overtaken-steps.md)
 - [An independent test of the work on speed, groups and `--save-every`](runs/tested-speed-work.md)
 - [Tries at breaking the fixes for wrong models](runs/tested-wrong-models.md)
 - [Runs of the checks up to 759261fb](runs/verification.md)
