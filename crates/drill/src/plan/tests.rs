@@ -129,7 +129,7 @@ fn hosts_have_speeds_of_their_own_which_drift_and_leave_them_healthy() {
     let mut workload = workload(&[]);
     (workload.fleet.slowdowns, workload.fleet.drift) = (vec![2.0, 3.0], Some([0.5, 8.0]));
     let mut agenda = Agenda::new(&workload, false, "").unwrap();
-    assert!(orders(&[agenda.boot()]).contains(&r#"h0 Launch { label: "h0w0", factor: 2.0 }"#.to_owned()));
+    assert!(orders(&[agenda.boot()]).contains(&r#"h0 Launch { label: "h0w0", slot: 0, factor: 2.0 }"#.to_owned()));
     let drifts = drain(&mut agenda, 2.0);
     assert_eq!((drifts.len(), drifts[1].events.len()), (2, 4));
     assert_eq!(orders(&drifts[1..])[0], r#"h0 Slow("h0w0", 3.0)"#);
