@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use instep_protocol::Step;
 use instep_protocol::local::Finish;
-use instep_protocol::message::{Command, DecisionKind};
+use instep_protocol::message::{Command, DecisionKind, ToHost};
 use instep_sim::script::{Request, Script, Setup, secs};
 
 fn is_told_to_keep_its_disk(job: &Script, host: usize) -> bool {
@@ -197,4 +198,24 @@ fn a_host_whose_program_leaves_during_such_a_pause_keeps_its_disk_too() {
         job.expect_within(secs(15), "the host has left", |job| !job.is_running(1));
         assert!(is_told_to_keep_its_disk(job, 1));
     });
+}
+
+/// The job stays `finished` until its second loop takes a step, for which the others are too few.
+#[test]
+fn a_host_that_leaves_between_two_loops_is_given_no_copy_and_is_not_held() {
+    for leaver in 0..3 {
+        Setup { min_workers: 3, copies: 2, first_loop: Some(5), steady: true, ..Setup::default() }.play(|job| {
+            job.run_until("the last step of the first loop is next", |job| job.applied_on(leaver) == [Step(4)]);
+            job.run_into_next_step();
+            job.make_leave(leaver, 0);
+            job.run_until("the first loop has ended", |job| job.ledger().finished);
+            let orders = job.hold(move |request| {
+                matches!(request, Request::ToHost { host, message: ToHost::Copy(_), .. } if host == leaver)
+            });
+            job.expect_within(secs(10), "the host has left", |job| !job.is_running(leaver) || job.is_holding(orders));
+            assert!(!job.is_holding(orders), "the host is told to make a copy that will not count");
+            assert!(job.ledger().finished && !is_told_to_keep_its_disk(job, leaver));
+            job.settle();
+        });
+    }
 }

@@ -8,7 +8,7 @@ use twox_hash::XxHash3_64;
 
 use super::action::{Action, Config, SaveMode, StoreRequest};
 use super::decisions::Decisions;
-use super::fleet::{Fleet, PING_EVERY, Peer};
+use super::fleet::{Fleet, PING_EVERY};
 use super::holds::Holds;
 use super::lone_disk::LoneDisk;
 use super::migration::Migration;
@@ -100,12 +100,6 @@ impl Context {
     /// Sends a request whose answer may be a failure, of any kind but SlowDown. That is waited out.
     pub fn call_store_once(&mut self, url: &str, request: StoreRequest) {
         self.out.push_back(self.store_calls.start(self.now, url, request, OnFailure::Report));
-    }
-
-    /// Whether the host has said goodbye to a job that goes on without it.
-    pub fn is_leaving_for_good(&self, peer: &Peer) -> bool {
-        let JobState { membership, finished, .. } = &self.job;
-        peer.goodbye.is_some() && !finished && !membership.is_empty() && membership.host(peer.info().id).is_none()
     }
 
     /// What is wrong with the job's own store. During `instep store` there are also requests to another.
@@ -201,7 +195,7 @@ impl Context {
 #[cfg(test)]
 impl Context {
     /// Connects a host with an empty disk. The test then fills in its heartbeat and its roster.
-    pub fn connect(&mut self, host: crate::membership::HostInfo) -> &mut Peer {
+    pub fn connect(&mut self, host: crate::membership::HostInfo) -> &mut super::fleet::Peer {
         let id = host.id;
         self.fleet.connect(self.now, crate::message::Hello { host, ..Default::default() });
         self.fleet.get_mut(id).expect("it has just connected")

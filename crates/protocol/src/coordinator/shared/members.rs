@@ -1,5 +1,7 @@
 //! What the members are doing, by their hosts' last reports.
 
+use std::cell::LazyCell;
+
 use super::fleet::Peer;
 use crate::coordinator::Context;
 use crate::membership::HostMembers;
@@ -85,6 +87,14 @@ pub fn has_member_in_a_loop(cx: &Context) -> bool {
             roster.alive.contains(&worker.serial) && roster.resting.iter().all(|(serial, _)| *serial != worker.serial)
         })
     })
+}
+
+/// Returns a test of whether a host has said goodbye to a job that goes on without it. A job stays `finished` until its
+/// further loop takes a step, which may be long if the members are too few.
+pub fn is_leaving_for_good(cx: &Context) -> impl Fn(&Peer) -> bool {
+    let membership = &cx.job.membership;
+    let goes_on = LazyCell::new(|| !membership.is_empty() && (!cx.job.finished || has_member_in_a_loop(cx)));
+    move |peer| peer.goodbye.is_some() && membership.host(peer.info().id).is_none() && *goes_on
 }
 
 /// Whether this worker is heard, is in its loop, and has had no notice. One that waits for a commit may be closing the job.

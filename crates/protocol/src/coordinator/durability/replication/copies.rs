@@ -31,6 +31,7 @@ use crate::coordinator::durability::MEMBER_SILENT;
 use crate::coordinator::durability::piece_map::{Counting, PieceMap};
 use crate::coordinator::shared::failed_copies::is_excused;
 use crate::coordinator::shared::fleet::Peer;
+use crate::coordinator::shared::members;
 use crate::piece::{Replicas, is_on_disk, is_on_several_disks};
 use crate::{HostId, encoded_len};
 
@@ -59,13 +60,14 @@ pub fn replica_hosts(cx: &Context) -> impl Iterator<Item = &Peer> {
 
 /// The hosts that are told to make copies: the replica hosts, and those that are not waited for.
 pub fn hosts_to_ask(cx: &Context) -> impl Iterator<Item = &Peer> {
-    cx.fleet.heard(cx.now).filter(|peer| {
+    let is_leaving_for_good = members::is_leaving_for_good(cx);
+    cx.fleet.heard(cx.now).filter(move |peer| {
         let host = peer.info().id;
         // The later of two processes with one disk is not welcomed.
         let is_welcome = cx.fleet.earlier_twin(cx.now, host).is_none();
         !peer.beat.disk_failing
             && !is_cut_off(cx, peer)
-            && !cx.is_leaving_for_good(peer)
+            && !is_leaving_for_good(peer)
             && takes_part(cx, peer)
             && is_welcome
     })

@@ -77,8 +77,8 @@ pub fn relieved_hosts(cx: &Context) -> BTreeSet<HostId> {
         && cx.fleet.iter().any(is_preempted)
         && is_possible(cx)
         && !lacks_a_piece(cx, Counting::Lasting);
-    let relieved =
-        cx.fleet.iter().filter(|peer| cx.is_leaving_for_good(peer) || (is_handed_over && is_preempted(peer)));
+    let is_leaving_for_good = members::is_leaving_for_good(cx);
+    let relieved = cx.fleet.iter().filter(|peer| is_leaving_for_good(peer) || (is_handed_over && is_preempted(peer)));
     relieved.map(|peer| peer.info().id).collect()
 }
 
