@@ -15,7 +15,7 @@ use instep_protocol::{HostId, Time, encode};
 use crate::ledger::{Call, Request};
 use crate::oracle::{Authority, HostKnowledge, LeaderKnowledge, broken_as};
 use crate::storage::{StoreCall, StoreId, is_fence};
-use crate::world::{Event, Pid, StoreMistake, World, trace};
+use crate::world::{Event, Pid, StoreMistake, World, ms, trace};
 use crate::{Harm, Promise};
 
 pub enum Packet {
@@ -105,6 +105,7 @@ impl Control {
             heard_at_fence: BTreeMap::new(),
             judged_fence: None,
             read: Vec::new(),
+            read_as_standby: None,
             newest_object: None,
             listed: None,
             listed_at_fence: None,
@@ -150,6 +151,11 @@ impl Control {
                     if read.last().is_none_or(|last| last.id != record.id) {
                         read.push(record.clone());
                     }
+                }
+                if let StoreAnswer::Record(record) = &answer
+                    && !self.machine.is_leader()
+                {
+                    world.knowledge[self.pid].read_as_standby = Some((world.now, record.clone()));
                 }
                 if let StoreAnswer::Records(numbers) = &answer {
                     world.knowledge[self.pid].listed = numbers.last().copied();
@@ -362,6 +368,7 @@ impl Control {
                 if matches!(&item, Item::Entry(entry) if matches!(entry.body, Body::Term { .. })) {
                     world.knowledge[control].heard.clear();
                     world.knowledge[control].read.clear();
+                    world.knowledge[control].read_as_standby.take_if(|(at, _)| world.now >= *at + ms(1_000));
                     world.knowledge[control].claimed = world.now;
                     let ledger = world.knowledge[control].ledger;
                     world.knowledge[control].ledgers_job_at_claim = world.ledgers[ledger.0].state.job;

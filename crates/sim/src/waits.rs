@@ -281,9 +281,10 @@ impl Cluster {
     /// The records that the leader's process has had from its ledger, its store or hosts.
     fn leaders_memory(&self) -> impl Iterator<Item = &Arc<CommitRecord>> {
         let knowledge = self.leader().map(|leader| &self.world.knowledge[leader.pid]);
-        knowledge
-            .into_iter()
-            .flat_map(|it| it.heard.values().flat_map(|host| &host.records).chain(&it.remembered).chain(&it.read))
+        knowledge.into_iter().flat_map(|it| {
+            let read = it.read.iter().chain(it.read_as_standby.as_ref().map(|(_, record)| record));
+            it.heard.values().flat_map(|host| &host.records).chain(&it.remembered).chain(read)
+        })
     }
 
     /// The records on a machine's disk and in its agent's memory.

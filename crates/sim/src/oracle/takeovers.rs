@@ -72,6 +72,8 @@ pub struct LeaderKnowledge {
     pub judged_fence: Option<RecordId>,
     /// The records that it has read from a store since its claim.
     pub read: Vec<Arc<CommitRecord>>,
+    /// The last that it has read as a standby, and when. A recovery goes on with a scan that began just before its claim.
+    pub read_as_standby: Option<(Time, Arc<CommitRecord>)>,
     /// The newest step of an object that a store has shown it.
     pub newest_object: Option<Step>,
     /// The highest number in its last listing of a store's records, and in the last before it made its last fence.

@@ -2,8 +2,9 @@
 //! found by the oracle.
 
 use instep_protocol::coordinator::StoreRequest;
+use instep_protocol::job_state::Item;
 use instep_protocol::message::DecisionKind;
-use instep_sim::script::{Request, Setup, ms, secs};
+use instep_sim::script::{Awaited, Request, Setup, ms, secs};
 
 fn with_a_store() -> Setup {
     Setup { store: true, ..Setup::default() }
@@ -63,5 +64,27 @@ fn a_large_first_snapshot_may_take_as_long_as_its_bytes_need_and_no_longer() {
         job.start_all();
         job.decide(DecisionKind::Init, false);
         job.settle();
+    });
+}
+
+/// A standby reads the store before it claims the ledger, and so is the only one that knows of the job.
+#[test]
+fn a_job_may_wait_for_its_only_record_if_that_is_damaged_after_a_standby_has_read_it() {
+    Setup { cold: true, etcd: true, ..with_a_store() }.play(|job| {
+        job.start_all();
+        job.begin_decision(DecisionKind::Init, false);
+        let checkpoint = job.hold(|request| matches!(request, Request::Append { item: Item::Checkpoint(_), .. }));
+        job.run_until("the first record is only in the store", |job| job.is_holding(checkpoint));
+        job.kill_coordinator(0);
+        job.interrupt_decision();
+        job.discard(checkpoint);
+        let claim = job.hold(|request| matches!(request, Request::Append { .. }));
+        job.start_coordinator(0);
+        job.run_until("the coordinator claims the ledger", |job| job.is_holding(claim));
+        job.damage_record(1);
+        job.release(claim);
+        job.run_until_it_awaits(Awaited::AnyRecord);
+        job.settle_with_operator();
+        assert_eq!(job.count("waits: the newest record is lost"), 1);
     });
 }
