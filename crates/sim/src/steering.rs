@@ -104,7 +104,8 @@ impl World {
             (Pause::Stopping(_), Answer::Pending(demand)) => Pause::Stopping(Command::Insist(demand)),
             (Pause::Stopping(_), Answer::Met(_)) => Pause::Stopping(Command::FinalSnapshot),
             (Pause::Stopping(_), Answer::Done(_)) => {
-                Pause::Stopped(agreed, self.now + self.dice.faults.up_to(ms(4_000)))
+                // A leader that is still starting on a restored ledger has yet to learn of the committed steps.
+                Pause::Stopped(agreed.max(self.oracle.applied()), self.now + self.dice.faults.up_to(ms(4_000)))
             }
             (Pause::Stopping(_), Answer::Refused(_)) => Pause::Resuming(Command::Resume),
             (Pause::Resuming(_), Answer::Pending(demand)) => Pause::Resuming(Command::Insist(demand)),
