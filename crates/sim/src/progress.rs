@@ -226,6 +226,21 @@ impl Cluster {
         ended.any(|(disk, at)| !is_running(*disk) && self.world.now < *at + STAY_FOR_ABSENT_HOST)
     }
 
+    /// Whether a lone host waits for a second, since a witness's disk is gone for good, while every other machine is still taken
+    /// by a host that stays after its notice. That host may stay for the absent one, and only then is its machine started again.
+    fn awaits_successor_as_second_host(&self, awaited: Option<Awaited>) -> bool {
+        let world = &self.world;
+        let quorums = &world.ledgers[LedgerId::FLEET.0].state.commit.quorums;
+        let is_gone = |disk: &DiskId| world.storage.disks.iter().all(|it| it.id != *disk);
+        let agents = world.fleet().filter_map(|machine| self.agents[world.machines[machine].process?].as_ref());
+        let staffed = agents.filter(|agent| self.workers.iter().flatten().any(|worker| worker.id.host == agent.id));
+        let longest_stay = STAY_AFTER_NOTICE + STAY_FOR_ABSENT_HOST;
+        awaited == Some(Awaited::SecondHost)
+            && quorums.all().flatten().chain(&quorums.silent).any(is_gone)
+            && staffed.count() == 1
+            && world.oracle.notices.latest().is_some_and(|notice| world.now < notice + longest_stay)
+    }
+
     fn stay_after_notice(&self) -> Duration {
         if self.has_host_just_gone() { STAY_FOR_ABSENT_HOST } else { STAY_AFTER_NOTICE }
     }
@@ -336,6 +351,7 @@ impl Cluster {
         let may_stay = oracle.notices.latest().is_some_and(|notice| now < notice + self.stay_after_notice())
             || (status.finished && why.contains("to take a copy before") && self.has_host_just_gone());
         let awaits_successor = staff == 0 && status.store.is_none() && !self.world.scenario.embedded && may_stay;
+        let awaits_successor = awaits_successor || self.awaits_successor_as_second_host(status.awaited);
         if awaits_successor || (status.awaited == Some(Awaited::Workers) && now < calm + GATHER_WITHIN) {
             self.progress.understaffed = now;
         }
