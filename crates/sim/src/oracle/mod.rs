@@ -134,7 +134,8 @@ pub struct Oracle {
     synced_snapshots: FxHashSet<u64>,
     /// Every object that one has named.
     named_objects: FxHashSet<ObjectName>,
-    /// The newest snapshot was committed while the job had no store.
+    /// The newest snapshot was committed while the job had no store. Or an accepted loss has gone back to it, and the
+    /// store may have rightly deleted it by then.
     is_snapshot_on_disks: bool,
 }
 

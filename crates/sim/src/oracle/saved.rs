@@ -91,6 +91,7 @@ impl Oracle {
             if !self.manifests.contains(snapshot) {
                 self.is_snapshot_on_disks = record.store.is_none();
             }
+            self.is_snapshot_on_disks |= snapshot.owner.generation < record.last_loss;
             self.manifests.push(snapshot.clone());
             self.named_objects.extend(snapshot.locations().map(|location| location.object));
         }
