@@ -106,7 +106,10 @@ impl Worker {
         world.count("second loops");
         world.oracle.begins_loop(self.id);
         let time = if world.one_in(4) { world.up_to(ms(2_000)) } else { Duration::ZERO };
-        world.aside_until = world.aside_until.max(world.now + time);
+        // One that has taken no step holds nobody up. Such workers may come and go for as long as the job waits for its operator.
+        if self.user.epochs.is_some() {
+            world.aside_until = world.aside_until.max(world.now + time);
+        }
         Simulated::new(self.id, &mut self.user, world).work(time);
     }
 }
