@@ -162,10 +162,25 @@ def forbid(address, size):
     libc.mmap(first, size, PROT_NONE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0)
 
 
-def share_a_tensor():
+def share_a_tensor(kind):
     import torch
 
+    class Tagged(torch.Tensor):
+        pass
+
+    class TaggedParameter(torch.nn.Parameter):
+        pass
+
     state = {"w": torch.zeros(2 << 20)}
+    if kind == "subclass":
+        state["w"] = state["w"].as_subclass(Tagged)
+    elif kind == "subclass of Parameter":
+        state["w"] = TaggedParameter(state["w"], requires_grad=False)
+    elif kind == "pinned":
+        # Only an accelerator's driver can pin memory.
+        torch.Tensor.is_pinned = lambda _: True
+    elif kind == "older PyTorch":
+        torch.UntypedStorage._swap_data_ptr_ = property()
     with instep.join(state, lambda update: state["w"].add_(1), batch=1) as job:
         for step in job.steps(until=8):
             step.advance()
@@ -173,12 +188,28 @@ def share_a_tensor():
                 address = state["w"].data_ptr()
                 state["w"].share_memory_()
                 forbid(address, state["w"].nbytes)
+    assert state["w"].eq(8).all()
+
+
+STILL_FREED = pytest.mark.xfail(
+    strict=True, raises=ChildProcessError, reason="journal/bugs/storage-that-moves-between-steps.md"
+)
 
 
 @pytest.mark.cold
-def test_a_loop_may_move_a_tensor_to_shared_memory(cluster):
+@pytest.mark.parametrize(
+    "kind",
+    [
+        "plain",
+        "subclass",
+        "subclass of Parameter",
+        pytest.param("pinned", marks=STILL_FREED),
+        pytest.param("older PyTorch", marks=STILL_FREED),
+    ],
+)
+def test_a_loop_may_move_a_tensor_to_shared_memory(cluster, kind):
     # The C library then returns the old memory to the kernel at once.
-    host = cluster.host(share_a_tensor, env={"MALLOC_MMAP_THRESHOLD_": "65536"}, patience=60)
+    host = cluster.host(share_a_tensor, args={"kind": kind}, env={"MALLOC_MMAP_THRESHOLD_": "65536"}, patience=60)
     if host.wait() and "SIGSEGV" in host.output():
         raise ChildProcessError(host.output())
     cluster.finish(host)

@@ -8,14 +8,26 @@ import sys
 import weakref
 from typing import Any
 
+from .view import local_part
+
 _OWNER = "_instep_owner"
 
 
 def lasting(tensor: Any) -> Any:
-    """A tensor with the same elements at the same address, which nothing that is done to `tensor` can free."""
-    torch = sys.modules["torch"]
-    is_plain = type(tensor) in (torch.Tensor, torch.nn.Parameter) and tensor.layout == torch.strided and tensor.is_cpu
-    if not is_plain or tensor.is_quantized or tensor.is_nested or tensor.is_conj() or tensor.is_neg():
+    """A tensor with the elements of its local part, at their address, which nothing done to `tensor` can free."""
+    torch, tensor = sys.modules["torch"], local_part(tensor)
+    if type(tensor) in (torch.Tensor, torch.nn.Parameter):
+        return _with_own_storage(tensor)
+    # NumPy gets no view of a subclass that computes its elements.
+    if type(tensor).__torch_dispatch__ is not torch.Tensor.__torch_dispatch__:
+        return tensor
+    with torch._C.DisableTorchFunctionSubclass():
+        return _with_own_storage(tensor)
+
+
+def _with_own_storage(tensor: Any) -> Any:
+    is_dense = tensor.layout == sys.modules["torch"].strided and not (tensor.is_quantized or tensor.is_nested)
+    if not (is_dense and tensor.is_cpu) or tensor.is_conj() or tensor.is_neg():
         return tensor
     if not (storage := tensor.untyped_storage()).nbytes():
         return tensor
