@@ -4,10 +4,11 @@ import re
 import subprocess
 import time
 
+import numpy as np
 import pytest
 
 import instep
-from harness import wait_until
+from harness import log, wait_until
 from test_fork import BATCH, exported, train, weights_after
 from test_monitoring import BROWSER
 
@@ -66,35 +67,41 @@ def test_a_bad_new_version_leaves_the_old_hosts_training(cluster, options):
     assert "host-2 with version bad" in (screen := cluster.attempt("status").stdout) and "is broken" in screen
 
 
-def train_and_drift(drifts):
+def train_and_drift(drifts, words=1, flushes=False):
     """Its replays are right, so the difference shows only once it is a member."""
-    state = {"w": 0}
+    state = {"w": np.zeros(words, np.int64)}
 
     def apply(update):
-        state["w"] += 1 + (drifts and not update.replayed)
+        state["w"][-1] += 1 + (drifts and not update.replayed)
 
     with instep.join(state, apply, batch=1) as job:
         for step in job.steps():
+            log("count", is_right=bool(state["w"][-1] == step.number - 1), drifts=drifts)
             time.sleep(0.02)
             step.advance()
+            if flushes and job.flush():
+                log("confirmed", is_right=bool(state["w"][-1] == step.number))
 
 
-class OutvotedError(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=OutvotedError, reason="The members that are on trial are the majority.")
-def test_a_version_that_drifts_does_not_outvote_the_old_members(cluster):
-    cluster.coordinator(store=cluster.store(), patience=600, min_workers=2)
-    old = [cluster.host(train_and_drift, args={"drifts": False}, program_version="good") for _ in range(2)]
+@pytest.mark.parametrize(
+    ("options", "args"),
+    [({}, {}), ({}, {"words": 500_000}), ({}, {"flushes": True}), ({"save_every": 0.1}, {"words": 500_000})],
+    ids=str,
+)
+def test_a_version_that_drifts_does_not_outvote_the_old_members(cluster, options, args):
+    cluster.coordinator(store=cluster.store(), patience=600, min_workers=2, **options)
+    old = [cluster.host(train_and_drift, args=args | {"drifts": False}, program_version="good") for _ in range(2)]
     cluster.wait_committed(3)
     cluster.operate("require", "--program-version", "bad")
     # So the new workers take their first step together, however slowly they start.
     cluster.operate("resize", "--min-workers", 7)
-    new = cluster.host(train_and_drift, 5, {"drifts": True}, program_version="bad")
+    new = cluster.host(train_and_drift, 5, args | {"drifts": True}, program_version="bad")
     wait_until(lambda: not all(host.running for host in [*old, new]), "a host to exit", 120)
-    if not all(host.running for host in old):
-        raise OutvotedError
+    assert all(host.running for host in old) and "StateMismatch" in new.output()
+    cluster.operate("resize", "--min-workers", 2)
+    cluster.wait_committed(cluster.status()["agreed"] + 3)
+    assert all(event.is_right for event in cluster.events("count") if not event.drifts)
+    assert all(event.is_right for event in cluster.events("confirmed"))
 
 
 @pytest.mark.parametrize("text", ["", "two\nlines", "x" * 101], ids=["empty", "lines", "long"])

@@ -86,6 +86,9 @@ pub struct Proposal {
     pub changes: Epoch,
     pub leave: BTreeSet<WorkerId>,
     pub join: Vec<HostMembers>,
+    /// Those who join are [on trial](crate::job_state::JobState::is_on_trial).
+    #[serde(default)]
+    pub begins_trial: bool,
     /// Set by the first workers of an empty job.
     pub pace: Option<Pace>,
     pub limits: Option<Limits>,

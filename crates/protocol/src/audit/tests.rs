@@ -162,3 +162,35 @@ fn a_worker_outside_the_membership_is_no_veteran() {
     let (a, b): (State, State) = ((0..8).collect(), with_flipped(7, (0..8).collect()));
     assert_eq!(audit(&job(3, 3), &[a.clone(), a, b]).judge(&job(2, 2)), Finding::Drifted(vec![worker(2)]));
 }
+
+/// A job whose last `tried` members are on trial.
+fn job_with_trials(members: usize, tried: usize) -> JobState {
+    JobState { trials: (members - tried..members).map(|serial| (worker(serial), 5)).collect(), ..job(members, 0) }
+}
+
+#[test]
+fn two_established_members_outweigh_any_number_on_trial_in_every_block() {
+    let right: State = (0..1000).collect();
+    for block in (0..1000).step_by(37) {
+        let states = [vec![right.clone(); 2], vec![with_flipped(block, right.clone()); 7]].concat();
+        assert_eq!(judge(&job_with_trials(9, 7), &states), Finding::Drifted((2..9).map(worker).collect()));
+    }
+}
+
+#[test]
+fn one_established_member_ties_with_a_majority_on_trial() {
+    let (a, b): (State, State) = ((0..8).collect(), with_flipped(7, (0..8).collect()));
+    assert!(matches!(judge(&job_with_trials(3, 2), &[a.clone(), b.clone(), b.clone()]), Finding::Tied(_)));
+    assert_eq!(judge(&job_with_trials(3, 2), &[a.clone(), a.clone(), b.clone()]), Finding::Drifted(vec![worker(2)]));
+    assert_eq!(judge(&job_with_trials(3, 3), &[a, b.clone(), b]), Finding::Drifted(vec![worker(0)]));
+}
+
+#[test]
+fn members_on_trial_confirm_no_hash_without_the_established() {
+    let (record, state): (_, State) = (job_with_trials(5, 3), (0..8).collect());
+    let all = audit(&record, &vec![state.clone(); 5]);
+    let from = |first: Serial| all.of_workers(|worker| worker.serial >= first);
+    assert_eq!((from(2).confirmed(&record), from(2).unanimous(&record)), (None, None));
+    assert_eq!((from(1).confirmed(&record), from(1).unanimous(&record)), (Some(whole(&state)), Some(whole(&state))));
+    assert_eq!(from(2).confirmed(&job_with_trials(5, 5)), Some(whole(&state)));
+}

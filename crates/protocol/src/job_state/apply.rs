@@ -102,6 +102,7 @@ impl JobState {
         (self.dispute, self.contest) = (Dispute::None, None);
         self.dropped_replays.clear();
         self.newcomers.clear();
+        self.advance_trials();
         (self.undecided_attempt, self.undecided_term) = (None, None);
         self.assignment.by_rank.clear();
         (self.finished, self.closed, self.deserted) = (false, false, false);
@@ -167,6 +168,7 @@ impl JobState {
         self.note_evicted(proposal.evict.iter().copied());
         self.newcomers.extend(proposal.join.iter().flat_map(|crew| crew.workers()));
         self.newcomers.retain(|worker| !proposal.leave.contains(worker));
+        self.change_trials(proposal);
         self.listeners.retain(|host| !staying.contains(&host.id));
         self.pace = proposal.pace.unwrap_or(self.pace);
         self.limits = proposal.limits.unwrap_or(self.limits);

@@ -9,6 +9,7 @@ mod entry;
 mod farewell_hashes;
 mod overtaken;
 mod results;
+mod trial;
 mod unlogged;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -91,6 +92,9 @@ pub struct JobState {
     pub next_epoch: Epoch,
     /// Members whose state has yet to be compared with the others'.
     pub newcomers: BTreeSet<WorkerId>,
+    /// The members that are [on trial](trial), and how many more steps that lasts for each.
+    #[serde(default)]
+    pub trials: BTreeMap<WorkerId, u8>,
     pub listeners: Vec<HostInfo>,
     pub history: VecDeque<EpochNote>,
     /// For each host that was removed, the last attempt that was agreed before.

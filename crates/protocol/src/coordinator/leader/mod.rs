@@ -132,7 +132,6 @@ impl Leader {
             durability: &self.durability,
             culprits: &self.culprits,
             timing: &self.timing,
-            successors: &self.admission.successors,
         }
     }
 

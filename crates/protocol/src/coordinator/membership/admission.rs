@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::failure_detector::FailureDetector;
 use super::first_step::ADMIT_AFTER;
 use super::gathering::has_gathered;
-use super::rollout::{Successors, has_version};
+use super::rollout::{self, has_version};
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::{Snapshots, kept};
@@ -45,7 +45,6 @@ pub struct Admission {
     /// When the oldest of those was asked for.
     asked: Option<Time>,
     last_join: Option<Time>,
-    pub successors: Successors,
     /// Since when members with notice have been held by the saving of this step, over all its attempts.
     detained: Option<(Step, Time)>,
     /// How many members have been swapped for spares since the last commit.
@@ -132,7 +131,7 @@ impl Admission {
         let departures = proposal.leave.clone();
         self.add_operators(cx, &mut proposal);
         if !ending {
-            self.successors.add_replaced(cx, &mut proposal);
+            rollout::add_replaced(cx, &mut proposal);
         }
         let cx = &*cx;
         let due = !proposal.is_empty() || self.last_join.is_none_or(|at| cx.since(at) >= JOIN_EVERY);
@@ -360,7 +359,7 @@ impl Admission {
         if !proposal.join.is_empty() {
             return;
         }
-        let places = self.successors.make_room(cx, proposal);
+        let places = rollout::make_room(cx, proposal);
         let mut trial = proposal.clone();
         trial.leave.extend(&places);
         self.add_joins(cx, detector, &mut trial, is_new);
@@ -415,6 +414,7 @@ impl Admission {
                 self.last_join = Some(cx.now);
             }
         }
+        proposal.begins_trial = !proposal.join.is_empty() && rollout::needs_trial(cx);
     }
 }
 

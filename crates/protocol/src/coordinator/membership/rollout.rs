@@ -1,6 +1,6 @@
 //! Which hosts leave for a required version of the program. See journal/rollouts.md.
 //!
-//! A *successor* is a member with that version that has taken [`TRIAL_STEPS`] steps. Without successors nothing happens.
+//! A *successor* is a member with that version that has passed its [trial](crate::job_state::JobState::is_on_trial). Without successors nothing happens.
 //!
 //! | a host of another version | it |
 //! | --- | --- |
@@ -16,107 +16,98 @@ use crate::membership::Proposal;
 use crate::removal::RemovalCause;
 use crate::rollout::Rollout;
 use crate::status::RolloutStatus;
-use crate::{HostId, Step, WorkerId};
+use crate::{HostId, WorkerId};
 
-/// A wrong program shows in its first steps, by a crash, a mismatch or a drift.
-pub const TRIAL_STEPS: u64 = 10;
 /// At most one in so many hosts leaves at a time, or else one host.
 const BATCH: usize = 8;
-
-#[derive(Clone, Debug, Default)]
-pub struct Successors {
-    /// The members with the required version, and the last agreed step when this leader first saw each.
-    since: BTreeMap<WorkerId, Step>,
-}
 
 pub fn has_version(peer: &Peer, version: &str) -> bool {
     peer.hello.program_version.as_deref() == Some(version)
 }
 
-impl Successors {
-    /// Adds the hosts that leave with this step. `proposal` has every other departure.
-    pub fn add_replaced(&mut self, cx: &mut Context, proposal: &mut Proposal) {
-        let Some(mut rollout) = cx.job.rollout.clone().filter(|_| proposal.rollout.is_none() && !proposal.stop) else {
-            return self.since.clear();
-        };
-        let successors = self.review(cx, &rollout, proposal);
-        let mut staying = Staying::of(cx, proposal);
-        if successors.is_empty() || others(cx, &rollout).any(|peer| is_handing_over(cx, peer)) {
-            return;
+/// Whether workers that join now are on trial: while the hosts run several versions, or the required one lacks successors.
+pub fn needs_trial(cx: &Context) -> bool {
+    let versions = BTreeSet::from_iter(cx.fleet.iter().map(|peer| &peer.hello.program_version));
+    versions.len() > 1 || cx.job.rollout.as_ref().is_some_and(|it| successors(cx, it).count() < cx.job.min_members())
+}
+
+/// Adds the hosts that leave with this step. `proposal` has every other departure.
+pub fn add_replaced(cx: &mut Context, proposal: &mut Proposal) {
+    let Some(mut rollout) = cx.job.rollout.clone().filter(|_| proposal.rollout.is_none() && !proposal.stop) else {
+        return;
+    };
+    let stays = |worker: &WorkerId| !proposal.leave.contains(worker);
+    let successors = Vec::from_iter(successors(cx, &rollout).filter(|it| stays(it) && !has_notice(cx, it.host)));
+    let mut staying = Staying::of(cx, proposal);
+    if successors.is_empty() || others(cx, &rollout).any(|peer| is_handing_over(cx, peer)) {
+        return;
+    }
+    let hosts = BTreeSet::from_iter(successors.iter().map(|worker| worker.host)).len() as u32;
+    let are_all_new = cx.job.membership.workers().all(|it| stays(&it) && is_new(cx, &rollout, it.host));
+    let is_complete = are_all_new && successors.len() >= cx.job.min_members();
+    let mut leaving = Vec::from_iter(others(cx, &rollout).filter(|peer| !is_evicted(cx, peer)));
+    leaving.sort_by_key(|peer| cx.job.membership.host(peer.info().id).is_some());
+    let mut replaced = Vec::new();
+    for peer in leaving {
+        let (host, workers) = (peer.info().id, workers_of(cx, peer));
+        let is_latecomer = is_complete && !cx.job.farewells.iter().any(|(removed, _)| *removed == host);
+        let is_succeeded =
+            !is_latecomer && workers > 0 && successors.len() as u32 >= rollout.replaced_workers + workers;
+        // Without a store, the copies need as many disks as they had.
+        let disks = cx.config.copies.min(rollout.replaced_hosts + u32::from(is_succeeded));
+        let has_disks = cx.config.store.is_some() || hosts >= disks;
+        if has_disks && (is_complete || is_succeeded) && staying.take(cx, host) {
+            rollout.replaced_hosts += u32::from(is_succeeded);
+            rollout.replaced_workers += if is_succeeded { workers } else { 0 };
+            replaced.push((host, is_succeeded));
         }
-        let hosts = BTreeSet::from_iter(successors.iter().map(|worker| worker.host)).len() as u32;
-        let is_complete = self.since.len() == cx.job.membership.len() && successors.len() >= cx.job.min_members();
-        let mut leaving = Vec::from_iter(others(cx, &rollout).filter(|peer| !is_evicted(cx, peer)));
-        leaving.sort_by_key(|peer| cx.job.membership.host(peer.info().id).is_some());
-        let mut replaced = Vec::new();
-        for peer in leaving {
-            let (host, workers) = (peer.info().id, workers_of(cx, peer));
-            let is_latecomer = is_complete && !cx.job.farewells.iter().any(|(removed, _)| *removed == host);
-            let is_succeeded =
-                !is_latecomer && workers > 0 && successors.len() as u32 >= rollout.replaced_workers + workers;
-            // Without a store, the copies need as many disks as they had.
-            let disks = cx.config.copies.min(rollout.replaced_hosts + u32::from(is_succeeded));
-            let has_disks = cx.config.store.is_some() || hosts >= disks;
-            if has_disks && (is_complete || is_succeeded) && staying.take(cx, host) {
-                rollout.replaced_hosts += u32::from(is_succeeded);
-                rollout.replaced_workers += if is_succeeded { workers } else { 0 };
-                replaced.push((host, is_succeeded));
-            }
-            if replaced.len() >= (cx.job.membership.hosts.len() / BATCH).max(1) {
-                break;
-            }
+        if replaced.len() >= (cx.job.membership.hosts.len() / BATCH).max(1) {
+            break;
         }
-        for &(host, is_succeeded) in &replaced {
-            let members = cx.job.membership.host(host).into_iter().flat_map(|crew| crew.workers());
-            proposal.remove_all(members, RemovalCause::Evicted);
-            proposal.evict.insert(WorkerId::all_on(host));
-            proposal.because(format!("{} left for version {}", cx.fleet.name(host), rollout.version));
-            if !is_succeeded {
-                cx.remember_refusal(host, &format!("the job requires version {} of the program", rollout.version));
-            }
+    }
+    for &(host, is_succeeded) in &replaced {
+        let members = cx.job.membership.host(host).into_iter().flat_map(|crew| crew.workers());
+        proposal.remove_all(members, RemovalCause::Evicted);
+        proposal.evict.insert(WorkerId::all_on(host));
+        proposal.because(format!("{} left for version {}", cx.fleet.name(host), rollout.version));
+        if !is_succeeded {
+            cx.remember_refusal(host, &format!("the job requires version {} of the program", rollout.version));
         }
-        proposal.rollout = (!replaced.is_empty()).then_some(rollout);
     }
+    proposal.rollout = (!replaced.is_empty()).then_some(rollout);
+}
 
-    /// Notes the members with the required version, and returns the successors that stay.
-    fn review(&mut self, cx: &Context, rollout: &Rollout, proposal: &Proposal) -> Vec<WorkerId> {
-        let is_new = |host: HostId| cx.fleet.get(host).is_some_and(|peer| has_version(peer, &rollout.version));
-        let crews = cx.job.membership.hosts.iter().filter(|crew| is_new(crew.host.id));
-        let members = crews.flat_map(|crew| crew.workers()).filter(|worker| !proposal.leave.contains(worker));
-        let since = |worker| self.since.get(&worker).filter(|_| !cx.job.newcomers.contains(&worker)).copied();
-        self.since = members.map(|worker| (worker, since(worker).unwrap_or(cx.job.agreed))).collect();
-        let has_notice = |host| cx.fleet.get(host).and_then(|it| it.roster.as_ref()).is_some_and(|it| it.has_notice);
-        self.proven(cx).filter(|worker| !has_notice(worker.host)).collect()
-    }
+/// The members that may become spares for workers of the required version, which the job has no room for.
+/// The next are tried only when the last have passed.
+pub fn make_room(cx: &Context, proposal: &Proposal) -> Vec<WorkerId> {
+    let job = &cx.job;
+    let is_being_tried = |rollout: &Rollout| job.trials.keys().any(|worker| is_new(cx, rollout, worker.host));
+    let Some(rollout) = job.rollout.as_ref().filter(|rollout| !is_being_tried(rollout)) else { return Vec::new() };
+    let is_other = |host: HostId| cx.fleet.get(host).is_some_and(|peer| !has_version(peer, &rollout.version));
+    let members = job.membership.workers().filter(|worker| is_other(worker.host) && !proposal.leave.contains(worker));
+    members.take((job.membership.len() / BATCH).max(1)).collect()
+}
 
-    fn proven(&self, cx: &Context) -> impl Iterator<Item = WorkerId> {
-        let is_proven = |worker: WorkerId, since: Step| {
-            since.0 + TRIAL_STEPS <= cx.job.agreed.0 && cx.job.membership.contains(worker)
-        };
-        self.since.iter().filter(move |(worker, since)| is_proven(**worker, **since)).map(|(worker, _)| *worker)
-    }
+pub fn status(cx: &Context) -> Option<RolloutStatus> {
+    let rollout = cx.job.rollout.as_ref()?;
+    Some(RolloutStatus {
+        version: rollout.version.clone(),
+        other_hosts: others(cx, rollout).filter(|peer| !is_evicted(cx, peer)).count() as u32,
+        successors: successors(cx, rollout).count() as u32,
+        replaced_workers: rollout.replaced_workers,
+    })
+}
 
-    /// The members that may become spares for workers of the required version, which the job has no room for.
-    /// Most members have passed their trial at any time, so that they outvote a wrong program.
-    pub fn make_room(&self, cx: &Context, proposal: &Proposal) -> Vec<WorkerId> {
-        let membership = &cx.job.membership;
-        let Some(rollout) = cx.job.rollout.as_ref().filter(|_| self.proven(cx).count() == self.since.len()) else {
-            return Vec::new();
-        };
-        let is_other = |host: HostId| cx.fleet.get(host).is_some_and(|peer| !has_version(peer, &rollout.version));
-        let members = membership.workers().filter(|worker| is_other(worker.host) && !proposal.leave.contains(worker));
-        members.take((membership.len() / BATCH).max(1)).collect()
-    }
+fn successors<'a>(cx: &'a Context, rollout: &'a Rollout) -> impl Iterator<Item = WorkerId> + 'a {
+    cx.job.established().filter(|worker| is_new(cx, rollout, worker.host))
+}
 
-    pub fn status(&self, cx: &Context) -> Option<RolloutStatus> {
-        let rollout = cx.job.rollout.as_ref()?;
-        Some(RolloutStatus {
-            version: rollout.version.clone(),
-            other_hosts: others(cx, rollout).filter(|peer| !is_evicted(cx, peer)).count() as u32,
-            successors: self.proven(cx).count() as u32,
-            replaced_workers: rollout.replaced_workers,
-        })
-    }
+fn is_new(cx: &Context, rollout: &Rollout, host: HostId) -> bool {
+    cx.fleet.get(host).is_some_and(|peer| has_version(peer, &rollout.version))
+}
+
+fn has_notice(cx: &Context, host: HostId) -> bool {
+    cx.fleet.get(host).and_then(|peer| peer.roster.as_ref()).is_some_and(|roster| roster.has_notice)
 }
 
 /// The members that have the job's state and stay.

@@ -12,7 +12,7 @@ use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::{Protection, do_all_disks_fail, retention, why_unprotected};
 use crate::coordinator::ending::finish;
 use crate::coordinator::integrity::{changed_state, tie};
-use crate::coordinator::membership::admission;
+use crate::coordinator::membership::{admission, rollout};
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving;
 use crate::coordinator::shared::names::some_of;
@@ -88,7 +88,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         min_workers: job.limits.min_workers,
         max_workers: Some(job.limits.max_workers).filter(|most| *most != u32::MAX),
         hosts,
-        rollout: leader.and_then(|leader| leader.successors.status(cx)),
+        rollout: leader.and_then(|_| rollout::status(cx)),
         refused: cx.refusals.recent(cx.now),
         epochs: job.history.iter().cloned().collect(),
         removals: view.removals.recent(cx.now),

@@ -9,7 +9,6 @@ use crate::coordinator::integrity::replays::Replays;
 use crate::coordinator::integrity::result_hash::ResultHashes;
 use crate::coordinator::membership::failure_detector::FailureDetector;
 use crate::coordinator::membership::removal_log::RemovalLog;
-use crate::coordinator::membership::rollout::Successors;
 use crate::coordinator::recovery::Recovery;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving::FailedDownloads;
@@ -47,7 +46,6 @@ pub struct LeaderView<'a> {
     pub durability: &'a Durability,
     pub culprits: &'a Culprits,
     pub timing: &'a Timing,
-    pub successors: &'a Successors,
 }
 
 impl<'a> View<'a> {

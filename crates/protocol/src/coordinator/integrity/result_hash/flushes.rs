@@ -83,7 +83,8 @@ impl ResultHashes {
         }
         let mut all = self.audit.clone();
         all.merge(self.flushes.hashes.clone());
-        if let Some(hash) = all.confirmed_without(&[]).or_else(|| absolute_majority(&all, cx.job.veteran_count())) {
+        let common = all.confirmed_without(&[]).or_else(|| absolute_majority(&all, cx.job.veteran_count()));
+        if let Some(hash) = common.filter(|hash| all.is_backed(&cx.job, *hash)) {
             return Verdict::Hash(hash);
         }
         let hashing = time_to_hash(all.state_bytes());

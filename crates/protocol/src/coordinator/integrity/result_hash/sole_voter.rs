@@ -27,7 +27,8 @@ impl ResultHashes {
         }
         // The sole voter may have replayed the step since it computed it, and must not confirm itself.
         let sole_hash = self.sole_hash.filter(|(worker, hash)| self.has_another_replayed(*worker, *hash));
-        self.audit.sum().filter(|hash| self.replays.contains(hash)).or(sole_hash.map(|(_, hash)| hash))
+        let is_confirmed = |hash: &u64| self.replays.contains(hash) && self.audit.is_backed(job, *hash);
+        self.audit.sum().filter(is_confirmed).or(sole_hash.map(|(_, hash)| hash))
     }
 
     fn has_another_replayed(&self, worker: WorkerId, hash: u64) -> bool {
