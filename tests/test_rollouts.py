@@ -78,8 +78,7 @@ def train_and_drift(drifts, words=1, flushes=False):
         for step in job.steps():
             log("count", is_right=bool(state["w"][-1] == step.number - 1), drifts=drifts)
             time.sleep(0.02)
-            step.advance()
-            if flushes and job.flush():
+            if step.advance() and flushes and job.flush():
                 log("confirmed", is_right=bool(state["w"][-1] == step.number))
 
 

@@ -36,7 +36,6 @@ impl JobState {
         let samples = &self.assignment.by_rank;
         require(samples.is_empty() || samples.len() == self.membership.len(), "each member has samples, or none has")?;
         require(self.newcomers.iter().all(|worker| self.membership.contains(*worker)), "every newcomer is a member")?;
-        require(self.trials.keys().all(|worker| self.membership.contains(*worker)), "only members are on trial")?;
         require(self.membership.is_empty() || self.epoch() < self.next_epoch, "no epoch's number is used again")?;
         self.commit.check_invariants()
     }

@@ -168,7 +168,7 @@ impl JobState {
         self.note_evicted(proposal.evict.iter().copied());
         self.newcomers.extend(proposal.join.iter().flat_map(|crew| crew.workers()));
         self.newcomers.retain(|worker| !proposal.leave.contains(worker));
-        self.change_trials(proposal);
+        self.begin_trials(proposal);
         self.listeners.retain(|host| !staying.contains(&host.id));
         self.pace = proposal.pace.unwrap_or(self.pace);
         self.limits = proposal.limits.unwrap_or(self.limits);

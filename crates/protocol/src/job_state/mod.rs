@@ -92,7 +92,7 @@ pub struct JobState {
     pub next_epoch: Epoch,
     /// Members whose state has yet to be compared with the others'.
     pub newcomers: BTreeSet<WorkerId>,
-    /// The members that are [on trial](trial), and how many more steps that lasts for each.
+    /// The workers that are [on trial](trial), and how many more steps that lasts for each.
     #[serde(default)]
     pub trials: BTreeMap<WorkerId, u8>,
     pub listeners: Vec<HostInfo>,

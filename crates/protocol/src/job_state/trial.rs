@@ -6,7 +6,7 @@
 //! | where | the rule |
 //! | --- | --- |
 //! | who hashes what | The established members hash every block between them, and each member on trial hashes them all. |
-//! | the hashes agree | They make the result's hash known only with the established members' hashes of every block. |
+//! | the hashes agree | They say nothing about the result until workers that are not on trial have hashed every block. |
 //! | they differ | The established members outweigh all others. A single one only ties with a majority. |
 
 use super::JobState;
@@ -27,16 +27,21 @@ impl JobState {
         veterans(self).filter(|worker| !self.is_on_trial(*worker))
     }
 
-    pub(super) fn change_trials(&mut self, proposal: &Proposal) {
-        let joiners = proposal.join.iter().filter(|_| proposal.begins_trial).flat_map(|crew| crew.workers());
-        self.trials.extend(joiners.map(|worker| (worker, TRIAL_STEPS)));
-        self.trials.retain(|worker, _| !proposal.leave.contains(worker));
+    /// Whether some workers are on trial, and a member is left whose word counts for more.
+    pub fn is_judged_by_established(&self) -> bool {
+        !self.trials.is_empty() && self.established().next().is_some()
     }
 
+    pub(super) fn begin_trials(&mut self, proposal: &Proposal) {
+        let joiners = proposal.join.iter().filter(|_| proposal.begins_trial).flat_map(|crew| crew.workers());
+        self.trials.extend(joiners.map(|worker| (worker, TRIAL_STEPS)));
+    }
+
+    /// Those that have left stay on trial until now, since their reports of the last result may still have come.
     pub(super) fn advance_trials(&mut self) {
-        self.trials.retain(|_, steps_left| {
+        self.trials.retain(|worker, steps_left| {
             *steps_left = steps_left.saturating_sub(1);
-            *steps_left > 0
+            *steps_left > 0 && self.membership.contains(*worker)
         });
     }
 }

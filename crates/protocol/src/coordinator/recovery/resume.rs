@@ -105,6 +105,5 @@ pub fn disband(state: &mut JobState) {
     state.farewells.extend(state.membership.hosts.iter().map(|crew| (crew.host.id, last)));
     state.membership = Arc::new(Membership { epoch: state.epoch(), ..Membership::default() });
     state.newcomers.clear();
-    state.trials.clear();
     state.assignment.by_rank.clear();
 }

@@ -238,7 +238,7 @@ impl ResultHashes {
         } else if let Some(hash) = self.replayed_alike(job) {
             self.confirmed.get_or_insert(hash);
         } else if job.veteran_count() < 2 && self.needs_second_hash(job) {
-            self.confirmed = self.audit.confirmed_without(&[]);
+            self.confirmed = self.audit.confirmed_without(&[]).filter(|hash| self.audit.is_backed(job, *hash));
         } else if self.confirmed.is_none() {
             // One that was removed may have drifted. The next step would not ask it either.
             self.confirmed = self.audit.confirmed(job).or_else(|| self.audit.of_veterans(job).confirmed(job));

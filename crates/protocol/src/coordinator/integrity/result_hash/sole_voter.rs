@@ -91,12 +91,17 @@ impl ReportedHashes for ResultHashes {
     fn unconfirmed(&self, job: &JobState) -> Option<u64> {
         let is_usable = self.is_wanted(job) && !job.must_replay();
         let first_sum = || self.first_sum.filter(|_| job.dispute == Dispute::None && !self.audit.is_contradictory());
-        is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(job).sum()).or_else(first_sum))?
+        let sum =
+            is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(job).sum()).or_else(first_sum))?;
+        sum.filter(|hash| self.audit.is_backed(job, *hash))
     }
 
     fn possible(&self, job: &JobState) -> BTreeSet<u64> {
         if !self.is_wanted(job) || job.must_replay() {
             return BTreeSet::new();
+        }
+        if job.is_judged_by_established() {
+            return self.audit.of_workers(|worker| !job.is_on_trial(worker)).possible_sums();
         }
         self.audit.possible_sums().into_iter().chain(self.first_sum).collect()
     }
