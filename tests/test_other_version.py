@@ -3,6 +3,7 @@
 `data/format-2.tar.xz` has the `--dir` and the store of a job of three steps, as commit 17b4704 saved them.
 """
 
+import re
 import shutil
 import socket
 import tarfile
@@ -10,8 +11,10 @@ from pathlib import Path
 
 import pytest
 
+import instep
 from chronicle import start, step_on
 from harness import INSTEP, wait_until
+from harness.cluster import ROOT
 
 REFUSAL = "was saved by another version of instep"
 
@@ -85,6 +88,16 @@ def test_an_agent_is_not_of_the_version_that_an_older_worker_accepts(cluster):
         wait_until(lambda: worker.connect_ex(path) == 0, "the agent's socket")
         message = worker.recv(256)
     assert message and not message.startswith(b"\x050.1.0")
+
+
+def test_the_command_the_package_and_the_agent_name_the_changelogs_newest_release(cluster):
+    release = re.search(r"^## (\d\S*)$", (ROOT / "CHANGELOG.md").read_text(), re.MULTILINE)[1]
+    assert cluster.command("--version").stdout.split()[1] == instep.__version__ == release
+    path = str(cluster.dir / "socket")
+    cluster.spawn("agent", [INSTEP, "run", "--workers", "1", "--dir", str(cluster.dir / "job"), "--attach", path])
+    with socket.socket(socket.AF_UNIX) as worker:
+        wait_until(lambda: worker.connect_ex(path) == 0, "the agent's socket")
+        assert worker.recv(256)[1:].startswith(f"{release}/".encode())
 
 
 @pytest.mark.parametrize("lost", ["nothing", "ledger"])
