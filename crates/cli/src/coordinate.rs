@@ -67,7 +67,7 @@ pub struct JobArgs {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     copies: u32,
     /// How steps are committed. `auto` uses the log while that keeps up, and otherwise saves snapshots back to back.
-    #[arg(long, value_enum, default_value_t = Save::Auto)]
+    #[arg(long, value_name = "MODE", value_enum, default_value_t = Save::Auto)]
     save: Save,
     // Frees the hosts of the log: they write no results, and hold those of two steps. It is off because a blackout, or a
     // result that only a replay could check, then costs up to this interval. Turn it on when the gradients are too large

@@ -79,7 +79,7 @@ pub struct Args {
     // hide that error, and train a wrong model. Turn it on once the program is mended, with the step that the error
     // names. The gain was not measured. See journal/bugs/501-restart-hides-a-usage-error.md and
     // journal/bugs/513-failed-first-attempt-is-kept.md.
-    /// The program no longer changes the state after this step, as it did when the job stopped with that error.
+    /// The program is corrected, after an error that stopped the job with exit code 3 and named this step.
     /// With 0: go on from the initial state that the job saved before a worker failed, whatever this program's is.
     #[arg(long, value_name = "STEP")]
     mended: Option<u64>,

@@ -75,11 +75,12 @@ pub struct Args {
     pub quiet: bool,
     #[command(flatten)]
     pub security: instep_net::SecurityArgs,
-    #[command(flatten)]
-    pub spread: Spread,
     /// Your training program, as you give it to `instep run`. It is run in place of the stand-ins
     #[arg(last = true)]
     pub program: Vec<OsString>,
+    // Its heading applies to every later argument.
+    #[command(flatten)]
+    pub spread: Spread,
 }
 
 #[derive(Clone, Debug, clap::Args)]

@@ -33,7 +33,7 @@ pub struct Args {
     /// The safetensors file to write. Its metadata has `step` and `cursor`.
     #[arg(long, value_name = "FILE", value_parser = crate::address::local_path())]
     out: PathBuf,
-    /// A step that the job keeps, in place of its newest snapshot. See --keep-every.
+    /// A step that the job keeps for --keep-every or `instep keep`, in place of its newest snapshot.
     #[arg(long, value_name = "N", conflicts_with = "allow_older")]
     step: Option<u64>,
     /// How long to wait for that step, if it is committed and the job is still saving it.
