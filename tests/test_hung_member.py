@@ -74,6 +74,21 @@ def test_a_worker_that_waits_for_a_result_obeys_its_notice_although_the_job_need
     assert [event.outcome for event in cluster.events("ended")] == ["preempted"]
 
 
+@pytest.mark.xfail(
+    reason="a job with no store and no other member spares the worker, which may have the only state",
+    raises=pytest.RaisesExc(AssertionError, match="waited 50 s for the hosts to obey their notice"),
+)
+def test_without_a_store_a_host_obeys_its_notice_although_its_worker_hangs_and_the_other_leaves(cluster):
+    cluster.coordinator(min_workers=2)
+    hosts = [cluster.host(train, 1, {"hangs": "compute"}) for _ in range(2)]
+    cluster.wait_events("hung")
+    cluster.wait_committed(LAST)
+    for host in hosts:
+        host.terminate()
+    # A host with one of the last copies waits up to 40 s for a successor.
+    wait_until(lambda: not any(host.running for host in hosts), "the hosts to obey their notice", 50)
+
+
 def train_alone(hangs, samples=None, until=None):
     state = {"w": np.zeros(2)}
 

@@ -162,10 +162,13 @@ def forbid(address, size):
     libc.mmap(first, size, PROT_NONE, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0)
 
 
-def share_a_tensor():
+def share_a_tensor(is_subclass):
     import torch
 
-    state = {"w": torch.zeros(2 << 20)}
+    class Subclass(torch.Tensor):
+        pass
+
+    state = {"w": torch.zeros(2 << 20).as_subclass(Subclass) if is_subclass else torch.zeros(2 << 20)}
     with instep.join(state, lambda update: state["w"].add_(1), batch=1) as job:
         for step in job.steps(until=8):
             step.advance()
@@ -175,10 +178,15 @@ def share_a_tensor():
                 forbid(address, state["w"].nbytes)
 
 
+CRASHES = pytest.mark.xfail(raises=ChildProcessError, reason="journal/bugs/storage-that-moves-between-steps.md")
+
+
 @pytest.mark.cold
-def test_a_loop_may_move_a_tensor_to_shared_memory(cluster):
+@pytest.mark.parametrize("is_subclass", [False, pytest.param(True, marks=CRASHES)])
+def test_a_loop_may_move_a_tensor_to_shared_memory(cluster, is_subclass):
     # The C library then returns the old memory to the kernel at once.
-    host = cluster.host(share_a_tensor, env={"MALLOC_MMAP_THRESHOLD_": "65536"}, patience=60)
+    env = {"MALLOC_MMAP_THRESHOLD_": "65536"}
+    host = cluster.host(share_a_tensor, args={"is_subclass": is_subclass}, env=env, patience=60)
     if host.wait() and "SIGSEGV" in host.output():
         raise ChildProcessError(host.output())
     cluster.finish(host)

@@ -1,6 +1,6 @@
 # A paused host is forgotten too soon
 
-Status: open.
+Status: fixed. What is left of 3402 and 3403 has pages of its own.
 
 **Found by** an independent review of the fix of [2501](2501-one-paused-host-lowers-the-quorum.md).
 

@@ -8,4 +8,4 @@ Status: open.
 - **Fix.** That file has a stamp with the job's id, and its name then counts as free.
 - **Cost.** One more read of a file's start for each name that is tried.
 - **What is left.** A second notice before the first checkpoint leaves a last-v1.ckpt of its step beside the right last.ckpt.
-- **Test.** Scenario 3906 in tests/attacks.
+- **Test.** Scenario 3906 in tests/attacks. Scenario 3917 has what is left, and is expected to fail.

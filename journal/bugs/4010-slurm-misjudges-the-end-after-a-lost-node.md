@@ -1,6 +1,6 @@
 # Slurm's script misjudges the end after a lost node
 
-Status: fixed.
+Status: open. It is fixed but for one case, which has an expected failure.
 
 **Found by** an independent review of the operator's tools.
 
@@ -13,4 +13,4 @@ Status: fixed.
 **Fix.** The script already asks for the status every 2 s, and now notes the nodes that are there while the job is unfinished. It exits with 0 if the job has finished, and all nodes of the last such note have exited with 0.
 A node that is lost within 2 s of the end, or 12 s if it vanishes in silence, still causes a needless requeue or failure. That is the safer mistake.
 
-**Test.** Scenario 4010 in tests/attacks, and 4019 for a node that is lost after the loop.
+**Test.** Scenario 4010 in tests/attacks, and 4019 for a node that is lost after the loop. Scenario 4020 loses one in the last step, and is expected to fail.

@@ -1,6 +1,6 @@
 # A move to a store that the hosts can't reach may take two commands to correct
 
-Status: open. It is the second case is fixed. In the first, the wait names the command that ends it, and no step is lost.
+Status: open. The second case is fixed. In the first, the wait names the command that ends it, and no step is lost.
 
 **How it showed.** An independent tester of the operator's tools moved a job to a store B that only the coordinator could reach. The next command then waited until its timeout,
 and named no way out, in 3 runs of 3 each.

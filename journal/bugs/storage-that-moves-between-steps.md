@@ -9,4 +9,4 @@ It is fixed for plain tensors. It is left for pinned ones, for subclasses, and f
 - **Cause.** The worker keeps NumPy views of the state while the loop runs, for a snapshot's thread, for the watch, and to see whether the loop has changed it. A view keeps the storage alive, but `share_memory_` gives that storage other memory, and frees the old.
 - **Rule.** A view of the state holds the memory, and not the storage. `_arrays/lasting.py` hands a storage's memory to a second storage that the program never sees, and makes the views from that one. No byte is copied and no address changes. The old memory is freed with the last view. A view takes 4 µs in place of 1, on a busy machine.
 - **Other options.** A check of the addresses comes too late for the threads. A lazy clone shares the memory, but any operation that may write then copies it. A wrapper around PyTorch's sharing methods would have to stop those threads from a queue's own thread.
-- **Tests.** `test_a_loop_may_move_a_tensor_to_shared_memory` in tests/test_state.py makes the pages unreadable if they were freed, so it can't pass by chance. The next test shows that a change is still refused.
+- **Tests.** `test_a_loop_may_move_a_tensor_to_shared_memory` in tests/test_state.py makes the pages unreadable if they were freed, so it can't pass by chance. Its case with a subclass is expected to fail. The next test shows that a change is still refused.

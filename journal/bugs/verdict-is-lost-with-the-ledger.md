@@ -1,6 +1,6 @@
 # A paused host's verdict is lost with the ledger
 
-Status: fixed.
+Status: open. It is fixed but for one case, which has an expected failure.
 
 **Found by** CI, in `test_a_bad_ledger_first_meets_most_hosts_but_not_those_that_carried_on` of tests/test_bad_disks.py.
 

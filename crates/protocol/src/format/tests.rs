@@ -62,6 +62,17 @@ fn what_a_dry_run_writes_has_a_later_field_only_if_that_is_set() {
     }
 }
 
+/// What is left of journal/bugs/3601-dry-run-locks-the-last-release-out.md.
+#[test]
+#[should_panic(expected = "0.2.0 refuses this field")]
+fn a_dry_run_that_finds_kept_steps_at_risk_writes_no_later_field() {
+    let job = JobState { format: Format::V5, ..released_job() };
+    let forecast = crate::loss::Forecast::of_kept_steps(&job.commit, &[Step(5)]);
+    let bytes = Item::Entry(job.entry(Body::Forecast(forecast))).to_saved();
+    let text = String::from_utf8_lossy(&tagged::decompress(&bytes[1..]).unwrap()).into_owned();
+    assert!(!text.contains("kept_steps_at_risk"), "0.2.0 refuses this field");
+}
+
 #[test]
 fn an_entry_that_lacks_a_later_field_keeps_its_id_and_its_mark() {
     #[derive(Serialize)]

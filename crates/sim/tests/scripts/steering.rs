@@ -3,8 +3,8 @@
 use instep_protocol::coordinator::SaveMode;
 use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
-use instep_protocol::message::{Answer, Command};
-use instep_sim::script::{Script, Setup, ms, secs};
+use instep_protocol::message::{Answer, Command, ToLeader};
+use instep_sim::script::{Request, Script, Setup, ms, secs};
 
 /// Stops the job, and leaves its hosts down.
 fn stop(job: &mut Script) {
@@ -26,6 +26,27 @@ fn a_stopped_job_goes_on_after_a_resume_under_the_same_leader() {
             assert!(job.ledger().term == term && !job.status().stopped);
         });
     }
+}
+
+/// An open bug: journal/bugs/departing-host-of-a-resumed-job.md.
+#[test]
+#[should_panic(expected = "in vain until the departing host has left")]
+fn a_host_that_is_leaving_at_a_resume_is_let_go_although_the_others_are_too_few() {
+    Setup { min_workers: 3, copies: 2, disk_delay: ms(100), ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        job.command(Command::Stop);
+        let goodbye = job.intercept("its goodbye", |request| {
+            matches!(request, Request::ToCoordinator { host: 0, message: ToLeader::Goodbye, .. })
+        });
+        let departing = job.process_of(0);
+        job.run_until("the job has stopped", |job| job.status().stopped && job.ledger().finished);
+        (1..3).for_each(|host| job.kill_host(host));
+        job.resume();
+        job.start_all();
+        job.run_until("the others are members", |job| job.status().members.len() == 2);
+        job.release(goodbye);
+        job.expect_within(secs(60), "the departing host has left", |job| job.process_of(0) != departing);
+    });
 }
 
 #[test]

@@ -616,6 +616,25 @@ fn the_command_ends_although_no_second_host_of_that_job_comes() {
     });
 }
 
+/// An open bug: journal/bugs/moves-that-wait-for-their-timeout.md.
+#[test]
+#[should_panic(expected = "the command still waits")]
+fn the_command_ends_although_the_new_store_keeps_no_put() {
+    Setup { store: true, timings: 1, ..Setup::default() }.play(|job| {
+        job.run_steps(3);
+        let store = job.new_store();
+        job.begin_decision(change_to(Some(store)), false);
+        let has_ended = |job: &Script| matches!(job.answer(), Some(Answer::Incomplete(_) | Answer::Refused(_)));
+        let deadline = job.now() + secs(120);
+        while !has_ended(job) && job.now() < deadline {
+            job.run_for(ms(1));
+            job.edit_other_store(store, |contents| contents.objects.clear());
+        }
+        assert!(!matches!(job.answer(), Some(Answer::Done(_))), "the job has moved");
+        assert!(has_ended(job), "the command still waits: {:?}", job.answer());
+    });
+}
+
 #[test]
 fn a_finished_job_of_one_host_can_give_up_its_store_for_none() {
     Setup { hosts: 1, last_step: Some(10), store: true, ..Setup::default() }.play(|job| {
