@@ -87,6 +87,7 @@ A dry run on a copy of the ledger in memory would replace it. That was not built
 
 ## Tests
 - `tests/data/format-5` has the jobs of 2a8d7e20, and `tests/data/594fb2cb` those of that commit, with a lost store, a lower `--keep-last`, a stop and undone steps among them. [Each processor's rounding has its own set](rounding.md#the-tests-of-released-jobs) of the PyTorch jobs.
+- `tests/data/0.3.0` has jobs of that release, with a mix, an additive job and rounded partial sums among them. None uses PyTorch: another processor would need a build of the release's commit, which can't name itself. Add those with the next release.
 - `tests/data/format-4` has six jobs that 759261fb saved, and `tests/test_released_jobs.py` resumes them to the bit. `tests/test_migration.py` also runs 759261fb itself, if `INSTEP_RELEASED` names its checkout.
 - `crates/sim/tests/scripts/migration.rs` plays the rules above. They failed when the wait for a worker, the wait for an old host, the standby's rule or the snapshot was taken out.
 - `crates/mangle/tests/golden` derives a sample of every variant from the types, so none can be forgotten. Every sample of format 5 is kept, and must stay readable. `make golden` updates the files.

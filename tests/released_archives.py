@@ -42,6 +42,8 @@ class Release(NamedTuple):
 V0_1 = Release("759261fb", "format-4")
 V0_2 = Release("2a8d7e20", "format-5")
 AT_594FB2CB = Release("594fb2cb", "594fb2cb")
+V0_3 = Release("0.3.0", "0.3.0")
+"""None of its jobs uses PyTorch, so it needs no build."""
 
 
 @functools.cache

@@ -68,6 +68,29 @@ def numpy_positions(until: int, hang: bool = False) -> None:
     shards(until, hang, np.int64)
 
 
+def mixed(until: int, hang: bool = False) -> None:
+    """An additive job whose mix changes its weights after the last snapshot, and again after the kill."""
+    sets = [range(13), range(100, 109)]
+    parts = [Shards([len(it)], lambda _, start, it=it: it[start:], global_batch=BATCH, micro_batch=2) for it in sets]
+    data = instep.data.mix(parts, {0: [3, 1], 10 * BATCH: [1, 1], 16 * BATCH: [1, 2]})
+    with_positions(data.__getitem__, until, hang, additive=True)
+
+
+def narrow(until: int, hang: bool = False) -> None:
+    """Its log has means of bfloat16 under `round_partial_sums`."""
+    from ml_dtypes import bfloat16
+
+    state = {"w": np.zeros(4, np.float32)}
+
+    def apply(update):
+        state["w"] -= update["grad/w"].astype(np.float32)
+
+    def compute(step):
+        step.submit("grad/w", np.array(row(sum(step.samples)), bfloat16), "sample_mean")
+
+    train(instep.join(state, apply, global_batch=BATCH, round_partial_sums=True), compute, until, hang)
+
+
 def packed(until: int, hang: bool = False) -> None:
     """2a8d7e20 has 10 of this stream's 15 items, and the job's length is reckoned from those before `join`."""
     from datasets import IterableDataset
@@ -286,7 +309,12 @@ JOBS_OF_594FB2CB = {name: JOBS[name] for name in [*_ALSO_OF_594FB2CB.split(), "t
     "skipped": Job(skipped),
     "turns": Job(turns, uses_torch=True),
 }
-ALL_JOBS = JOBS | JOBS_OF_594FB2CB
+_ALSO_OF_0_3 = "kept-finished", "by-snapshot", "fork", "moved", "shards"
+JOBS_OF_0_3 = {name: (JOBS | JOBS_OF_594FB2CB)[name] for name in _ALSO_OF_0_3} | {
+    "mixed": Job(mixed),
+    "narrow": Job(narrow, has_store=True),
+}
+ALL_JOBS = JOBS | JOBS_OF_594FB2CB | JOBS_OF_0_3
 
 
 def start(cluster: Any, job: Job, until: int, hang: bool = False, hosts: int = WORKERS, **flags: Any) -> None:

@@ -194,6 +194,7 @@ JOBS = {
 }
 JOBS_OF_FORMAT_5 = JOBS | {"spoilt": Job(spoilt)}
 JOBS_OF_594FB2CB = {name: JOBS[name] for name in ("one-machine", "fleet", "store", "etcd", "torch-inferred")}
+JOBS_OF_0_3 = {name: JOBS[name] for name in ("one-machine", "fleet", "store", "etcd")}
 
 
 def start(cluster, job: Job, etcd: str | None = None, init: bool = False, **args) -> None:

@@ -1,4 +1,4 @@
-"""Jobs that 2a8d7e20 and 594fb2cb saved with each of their features export and go on as they did under that version."""
+"""Jobs that the releases since 2a8d7e20 saved with their features export and go on as they did under that version."""
 
 import pickle
 import re
@@ -6,8 +6,8 @@ import re
 import pytest
 from safetensors import safe_open
 
-from released_archives import AT_594FB2CB, V0_2, extract
-from released_features import ALL_JOBS, JOBS, JOBS_OF_594FB2CB, LAST, Job, export, shards, start
+from released_archives import AT_594FB2CB, V0_2, V0_3, extract
+from released_features import ALL_JOBS, JOBS, JOBS_OF_0_3, JOBS_OF_594FB2CB, LAST, Job, export, shards, start
 from released_jobs import kill
 
 
@@ -38,7 +38,9 @@ def follow_the_hint(cluster, job):
 GOING_ON = [name for name in JOBS if name != "numpy-positions"]
 
 
-@pytest.mark.parametrize("name, release", [*V0_2.each_of(GOING_ON), *AT_594FB2CB.each_of(JOBS_OF_594FB2CB)])
+@pytest.mark.parametrize(
+    "name, release", [*V0_2.each_of(GOING_ON), *AT_594FB2CB.each_of(JOBS_OF_594FB2CB), *V0_3.each_of(JOBS_OF_0_3)]
+)
 def test_it_exports_the_same_bits_before_and_after_it_goes_on(cluster, name, release):
     job = unpack(cluster, name, release)
     export(cluster, job, cluster.dir / "before")

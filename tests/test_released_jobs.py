@@ -7,8 +7,8 @@ import urllib.request
 import pytest
 
 from harness import wait_until
-from released_archives import AT_594FB2CB, V0_1, V0_2, Release, extract, probe
-from released_jobs import COMMITTED, ENVIRONMENT, JOBS, JOBS_OF_594FB2CB, JOBS_OF_FORMAT_5, WORKERS, start
+from released_archives import AT_594FB2CB, V0_1, V0_2, V0_3, Release, extract, probe
+from released_jobs import COMMITTED, ENVIRONMENT, JOBS, JOBS_OF_0_3, JOBS_OF_594FB2CB, JOBS_OF_FORMAT_5, WORKERS, start
 
 
 def put(etcd: str, row: dict) -> bool:
@@ -71,7 +71,10 @@ def test_it_goes_on_from_the_disks_alone_and_from_the_store_alone(cluster, name,
     assert_exact(cluster, COMMITTED + 3)
 
 
-@pytest.mark.parametrize("name, release", [*V0_2.each_of(JOBS_OF_FORMAT_5), *AT_594FB2CB.each_of(JOBS_OF_594FB2CB)])
+@pytest.mark.parametrize(
+    "name, release",
+    [*V0_2.each_of(JOBS_OF_FORMAT_5), *AT_594FB2CB.each_of(JOBS_OF_594FB2CB), *V0_3.each_of(JOBS_OF_0_3)],
+)
 def test_a_job_of_format_5_goes_on_and_survives_another_kill(cluster, name, release):
     etcd = unpack(cluster, name, release)
     start(cluster, JOBS_OF_FORMAT_5[name], etcd, until=COMMITTED + 2, hang=True)

@@ -3,7 +3,7 @@
     CHECKOUT/.venv/bin/python tests/data/make_released_features.py tests/data/format-5/features
 
 CHECKOUT is that version's source, after `make releases`.
-data/format-5 is of 2a8d7e20, and data/594fb2cb of that commit.
+data/format-5 is of 2a8d7e20, data/594fb2cb of that commit, and data/0.3.0 of that release.
 Give names after the folder to make only those jobs. An archive in the repository is never made again.
 """
 
@@ -20,7 +20,7 @@ from harness import Cluster
 from harness.store_proxy import StoreProxy
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from released_features import ALL_JOBS, JOBS, JOBS_OF_594FB2CB, KEEP_EVERY, LAST, export, start
+from released_features import ALL_JOBS, JOBS, JOBS_OF_0_3, JOBS_OF_594FB2CB, KEEP_EVERY, LAST, export, start
 from released_jobs import COMMITTED, FINISHED, STORE, WORKERS, kill
 
 # The S3 server is this checkout's.
@@ -122,7 +122,8 @@ def pack(cluster: Cluster, name: str, draft: Path) -> None:
 
 
 def main(folder: str, *names: str) -> None:
-    for name in names or (JOBS_OF_594FB2CB if "594fb2cb" in Path(folder).parts else JOBS):
+    by_folder = {"format-5": JOBS, "594fb2cb": JOBS_OF_594FB2CB, "0.3.0": JOBS_OF_0_3}
+    for name in names or by_folder[Path(folder).parent.name]:
         with tempfile.TemporaryDirectory() as scratch, Cluster(Path(scratch)) as cluster:
             try:
                 pack(cluster, name, draft := cluster.dir / f"{name}.tar.xz")

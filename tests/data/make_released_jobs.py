@@ -3,7 +3,7 @@
     CHECKOUT/.venv/bin/python tests/data/make_released_jobs.py tests/data/format-4
 
 CHECKOUT is that version's source, after `make build tools s3-server .venv/test.installed`.
-data/format-4 is of 759261fb, data/format-5 of 2a8d7e20, and data/594fb2cb of that commit.
+data/format-4 is of 759261fb, data/format-5 of 2a8d7e20, data/594fb2cb of that commit, and data/0.3.0 of that release.
 Give names after the folder to make only those jobs. An archive in the repository is never made again.
 """
 
@@ -24,6 +24,7 @@ from released_jobs import (  # noqa: E402
     COMMITTED,
     FINISHED,
     JOBS,
+    JOBS_OF_0_3,
     JOBS_OF_594FB2CB,
     JOBS_OF_FORMAT_5,
     STORE,
@@ -63,7 +64,8 @@ def save(cluster: Cluster, job: Job, upgraded: bool) -> None:
 
 def main(folder: str, *names: str) -> None:
     is_format_4 = Path(folder).name == "format-4"
-    jobs = JOBS if is_format_4 else JOBS_OF_594FB2CB if Path(folder).name == "594fb2cb" else JOBS_OF_FORMAT_5
+    by_folder = {"format-4": JOBS, "format-5": JOBS_OF_FORMAT_5, "594fb2cb": JOBS_OF_594FB2CB, "0.3.0": JOBS_OF_0_3}
+    jobs = by_folder[Path(folder).name]
     for name in names or jobs:
         with tempfile.TemporaryDirectory() as scratch, Cluster(Path(scratch)) as cluster:
             try:
