@@ -36,12 +36,13 @@ import procedures
 import saving
 from faults import Job, Stuck
 from fleet import INSTEP, kill
-from forgeries import self_test
+from forgeries import self_test, self_test_of_passes
 from judge import Judge
 
 # When the first process of these namespaces ends, so do all the others, and their networks and mounts go with them.
 # That process is a shell, which reaps the orphans.
 ISOLATE = [*"unshare --net --pid --fork --kill-child --mount-proc sh -c".split(), '"$@"; exit', "sh"]
+SELF_TESTS = {test.__name__: test for test in (self_test, self_test_of_passes)}
 TOOLS = INSTEP, "etcd", "s3_server", "unshare", "nsenter", "ip", "nft", "tc", "timeout"
 
 
@@ -57,8 +58,8 @@ def run_inside(name, folder, options):
     """Runs one job in this process's namespaces, and writes the verdict."""
     # The check holds the other end of this pipe, so the job ends with it, however that ends.
     threading.Thread(target=lambda: os.read(0, 1) or os._exit(2), daemon=True).start()
-    if name == "self_test":
-        return (folder / "verdict.json").write_text(json.dumps(self_test(folder)))
+    if name in SELF_TESTS:
+        return (folder / "verdict.json").write_text(json.dumps(SELF_TESTS[name](folder)))
     layout, faults = plan(random.Random(options.seed))[name]
     needed = layout.pop("takes", ())
     job, failure = Job(folder, random.Random(f"{name} {options.seed}"), options.control, **layout), None
@@ -106,7 +107,7 @@ def run(name, out, options, lifeline):
     if not (folder / "verdict.json").exists():
         return print(f"{name}: COULD NOT BE RUN", flush=True)
     verdict = json.loads((folder / "verdict.json").read_text())
-    if name != "self_test":
+    if name not in SELF_TESTS:
         outcome = f"broke {' '.join(sorted(verdict['broken'], key=rank)) or 'nothing'}"
         outcome += f"; COULD NOT BE RUN TO ITS END: {verdict['failure']}" * bool(verdict["failure"])
         print(f"{name}: {in_words(verdict['counts'])}, {time.monotonic() - began:.0f} s; {outcome}", flush=True)
@@ -172,7 +173,7 @@ def main():
         out = (options.out or Path(temporary)).resolve()
         out.mkdir(parents=True, exist_ok=True)
         names = options.only or [name for name, (_, faults) in JOBS.items() if callable(faults) or not options.control]
-        names = ["self_test"] if options.self_test else names
+        names = list(SELF_TESTS) if options.self_test else names
         pool, (lifeline, our_end) = ThreadPoolExecutor(options.jobs), os.pipe()
         try:
             verdicts = dict(zip(names, pool.map(lambda name: run(name, out, options, lifeline), names)))
@@ -181,7 +182,7 @@ def main():
             os.close(our_end)
             pool.shutdown()
     if options.self_test:
-        lines = verdicts["self_test"] or [("the job ran", False)]
+        lines = [line for name in names for line in verdicts[name] or [(f"the job {name} ran", False)]]
         print(*(f"{'ok    ' if passed else 'FAILED'} {text}" for text, passed in lines), sep="\n")
         return 0 if all(passed for _, passed in lines) else 1
     all_held = report({name: verdict for name, verdict in verdicts.items() if verdict})

@@ -27,8 +27,9 @@ DELEGATES, ZONES, LANES, EARLY = "delegates", "zones", "several lanes", "a step 
 UNCOVERED, FROM_MEMORY, HERD = "a result whose hashers are lost", "a join from memory", "a herd"
 EVALUATION, NOTICE, MIGRATION, BUDGET = "a shared evaluation", "a notice in a file", "a migration", "a full budget"
 KEPT, FORK, RELAYED = "an export of a kept step", "a fork", "a member that is heard through another host"
+PASSES, SHARES, GROUPS = "a step with a kept pass", "uneven shares", "a step with a group"
 # These say only that nothing changes on a path, so they hold if a record that took it breaks no other.
-PROMISES = {ZONES: "D95", DELEGATES: "D98", LANES: "D107"}
+PROMISES = {ZONES: "D95", DELEGATES: "D98", LANES: "D107", GROUPS: "D221", WITHOUT_A_LOG: "D229"}
 
 
 def taken(judge):
@@ -45,6 +46,12 @@ def taken(judge):
         signs[ZONES] += len(set(new["zone"]) - {None}) > 1
     signs[KEPT] += sum("--step" in event["source"] for event in judge.of["export"])
     signs["a missed step"] += len({step for event in answers for step in event["missed"] or ()})
+    groups = {event["by"] for event in judge.of["start"] if len(event["pids"]) > 1}
+    for step in judge.chain.values():
+        counts = [len(one["samples"]) for one in step.tries.values()] or [0]
+        signs[PASSES] += bool(step.passes)
+        signs[SHARES] += judge.is_additive and not step.passes and max(counts) > 1.5 * min(counts)
+        signs[GROUPS] += bool(groups & step.tries.keys())
     sharers = collections.defaultdict(set)
     for event in judge.of["share"]:
         sharers[event["step"]].add(event["by"])

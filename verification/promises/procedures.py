@@ -1,4 +1,4 @@
-"""Short jobs for the procedures of docs/recovery.md, for a job on one machine, and for PyTorch.
+"""Jobs for the procedures of docs/recovery.md and docs/operations.md, for a job on one machine, and for PyTorch.
 
 As in jobs.py, `job.control` leaves a job's trigger out.
 """
@@ -13,9 +13,12 @@ import time
 from pathlib import Path
 from time import monotonic as now
 
+import paths
 from faults import PATIENCE_S
 from fleet import INSTEP, Node, change_disks, shell, sizes, start, until
 from jobs import PATIENT, loop_changes_state, not_again, unless_control
+
+ASKED, ROLLOUT = "a step that `instep keep` asked for", "a host that a rollout replaced"
 
 
 def names_recover(job, situation):
@@ -282,6 +285,127 @@ def another_jobs_disk(job):
     job.is_whole("D62", "a host was started on another job's directory", others)
 
 
+def keep_amid_faults(job):
+    """An evaluator runs `instep keep` all through a campaign. Each step that it prints must be there at the end."""
+    printed, is_over = set(), threading.Event()
+
+    def keep_asking():
+        while not is_over.wait(4):
+            saved = job.step()
+            if (answer := job.instep("keep --timeout 20")).returncode == 0:
+                step = int(answer.stdout)
+                job.expect("D232", step >= saved, f"step {saved} had a receipt, and `instep keep` then printed {step}")
+                job.note("path", name=ASKED)
+                printed.add(step)
+                job.export(f"--step {step}")
+
+    (thread := threading.Thread(target=keep_asking, daemon=True)).start()
+    job.campaign(now() + 150)
+    is_over.set()
+    thread.join()
+    for step in sorted(printed):
+        exported = job.export_at_rest(flags=f"--step {step}")
+        job.expect("D232", exported == step or step <= job.kept_after, f"`instep keep` printed {step}, which exports {exported}")
+
+
+def stop_amid_faults(job):
+    """The job is stopped and resumed amid faults. In between it loses its leader or its ledger, and hosts are started."""
+    pick, control = job.chance.choice, job.coordinators + job.etcd
+    job.begin(awkward=True)
+    meanwhile = [
+        lambda: job.killed([job.leader()]),
+        lambda: job.killed(control, "empty" if job.store else "same"),
+        lambda: job.killed(control + job.hosts, "empty" if job.store else "same"),
+        lambda: job.paused([job.leader()]),
+    ]
+    for make_fault in job.chance.sample(meanwhile, len(meanwhile)):
+        victims, since = pick([[job.leader()], [pick(job.hosts)]]), now()
+        with unless_control(job, pick([job.killed, job.paused])(victims)) as text:
+            job.expect("D55 D82", job.insist("stop"), f"`instep stop` fails during {text}", fatal=True)
+        job.await_exit("D55 D22", job.hosts, f"a stop during {text}", 2 * PATIENCE_S)
+        last, since = job.step("apply"), now()
+        with unless_control(job, make_fault()) as text:
+            time.sleep(pick([0, 2]))
+        start(job.hosts)
+        job.await_exit("D231", job.hosts, f"their start in a stopped job, after {text},", 2 * PATIENCE_S)
+        tried = [event["step"] for event in job.newest("receipt", since) if event["step"] > last]
+        job.expect("D231 D83", not tried, f"the job was stopped at step {last}, and took {tried} after {text}", fatal=True)
+        with unless_control(job, pick([job.killed, job.paused])([job.leader()])) as text:
+            job.expect("D231", job.insist("resume"), f"`instep resume` fails during {text}", fatal=True)
+        with unless_control(job, job.killed(job.coordinators)) as text:
+            pass
+        start(job.hosts)
+        job.is_whole("D231", f"`instep resume`, and {text}")
+    job.end()
+
+
+def with_versions(job):
+    """Returns the version with which each host is started from now on."""
+    versions = dict.fromkeys(job.hosts, "old")
+    for host in job.hosts:
+        host.command = lambda host: f"env VERSION={versions[host]} " + job.host_command(host).replace(
+            " -- ", f" --program-version {versions[host]} -- "
+        )
+    return versions
+
+
+def rollout_amid_faults(job):
+    """Three versions in turn replace the last, with one spare machine, while the leader and other hosts are lost."""
+    pick, versions, (*hosts, spare) = job.chance.choice, with_versions(job), job.hosts
+    job.begin(hosts, awkward=True)
+    for version in "first", "second", "third":
+        job.expect("D233", job.insist(f"require --program-version {version}"), "`instep require` fails", fatal=True)
+        deadline, since, old = now() + 3 * PATIENCE_S, now(), versions[hosts[0]]
+        versions[spare] = version
+        spare.start()
+        while (left := [host for host in job.hosts if versions[host] == old]) and now() < deadline:
+            for host in (host for host in left if not host.running()):
+                ours = {event["by"] for event in job.every("start", since) if event["version"] == version}
+                steps = sum(event["by"] in ours and not event["replayed"] for event in job.every("apply", since))
+                text = f"{host} exited with {host.process.poll()} when the version {version} had taken {steps} steps"
+                job.expect("D233", host.process.poll() == 0 and steps >= 9, text)
+                job.note("path", name=ROLLOUT)
+                versions[host], spare = version, host
+                if any(versions[other] == old for other in job.hosts):
+                    host.start()
+            # An old host that was killed on its way out would come back as one that the job no longer needs.
+            victims = [pick([job.leader(), *(host for host in job.hosts if versions[host] == version and host.running())])]
+            with unless_control(job, pick([job.killed, job.paused])(victims)):
+                time.sleep(pick([0.2, 1, 3]))
+            time.sleep(pick([1, 3, 6]))
+        job.expect("D233 B8", not left, f"{left} still had {old} {3 * PATIENCE_S} s into a rollout", fatal=True)
+        spare.may_end, hosts = True, job.others(spare)
+        job.is_whole("D233", f"the rollout of {version}", hosts)
+        versions[spare], since = old, now()
+        spare.start()
+        job.await_exit("D233", [spare], "its start with a version that was replaced", any_code=True)
+        job.expect("D233", not job.newest("try", since, [spare]), f"{spare} took a step with a version that was replaced")
+    versions[spare] = version
+    spare.start()
+    job.end()
+
+
+def bad_rollout(job, version):
+    """A version that crashes or drifts is required, and its workers keep coming back. The old hosts must train on."""
+    versions, old, new = with_versions(job), job.hosts[:3], job.hosts[3:]
+    job.begin(old)
+    job.expect("D234", job.insist(f"require --program-version {version}"), "`instep require` fails", fatal=True)
+    versions |= dict.fromkeys(new, "old" if job.control else version)
+    for victims in [], job.coordinators, old[:1], []:
+        start(new)
+        time.sleep(job.chance.uniform(3, 8))
+        with job.killed(victims) as text:
+            pass
+        for host in new:
+            host.may_end = True
+        job.is_whole("D234", f"a rollout of a version that {version}, and {text}", old)
+    job.lose(new)
+    job.expect("D234", job.insist("require --program-version old"), "the old version can't be required again", fatal=True)
+    versions |= dict.fromkeys(new, "old")
+    start(new)
+    job.end()
+
+
 def one_machine(job):
     """`instep run` without `--join` is killed at its start and amid its steps, and is run again each time."""
     (machine,) = job.hosts
@@ -315,6 +439,7 @@ def pytorch(job):
         job.expect("D28 B8", are_in, f"not all workers took steps after {after}", fatal=True)
 
     job.program = f"{sys.executable} {Path(__file__).with_name('torch_worker.py')}"
+    job.environment |= {"GLOO_SOCKET_IFNAME": "lo"}
     start(job.coordinators)
     job.need(lambda: job.instep("init").returncode == 0, "the job to be created")
     start(job.hosts)
@@ -322,6 +447,10 @@ def pytorch(job):
     for hit, victims in (job.killed, job.hosts[:1]), (job.paused, job.hosts[1:2]), (job.killed, job.nodes):
         with unless_control(job, hit(victims)) as text:
             time.sleep(2)
+        takes_steps(text)
+    for number in (signal.SIGKILL, signal.SIGSTOP) if job.settings.get("sharded") and not job.control else ():
+        with job.worker_hit(job.chance.choice(job.hosts), number) as text:
+            time.sleep(3)
         takes_steps(text)
     job.lose(job.hosts)
     last = job.settings["until"] = job.step("torch_apply") + 20
@@ -335,13 +464,15 @@ def pytorch(job):
     used = [sample for batch in batches for sample in batch]
     job.expect("B4", len(set(used)) == len(used), "a sample is in two steps")
     if job.settings.get("additive"):
-        is_whole = all(batch == list(range(31 * index, 31 * index + 31)) for index, batch in enumerate(batches))
-        job.expect("B4 D20", is_whole, "a step has not exactly the next 31 samples")
+        size = torch_worker.dealing(job.settings)["global_batch"]
+        is_whole = all(batch == list(range(size * index, size * index + size)) for index, batch in enumerate(batches))
+        job.expect("B4 D20", is_whole, f"a step has not exactly the next {size} samples")
     ends = job.every("torch_done")
     job.expect("D21", ends and {end["outcome"] for end in ends} == {"finished"}, "not every loop has finished")
     for end in ends:
         distance = torch_worker.distance_from_plain(batches, end["weights"], job.settings.get("large", 0))
-        job.expect("D71 D73 D78", distance < 1e-9, f"after step {last} the weights are {distance} from plain PyTorch's")
+        ids = "D71 D73 D78" + " D222" * job.settings.get("sharded", False) + " D226" * job.settings.get("additive", False)
+        job.expect(ids, distance < 1e-9, f"after step {last} the weights are {distance} from plain PyTorch's")
 
 
 def plan():
@@ -362,7 +493,21 @@ def plan():
         kill_after_recover: dict(hosts=5, size=4_000_000, flags=PATIENT),
         last_host_gets_a_store: dict(hosts=5, size=4_000_000, flags=PATIENT),
     }
-    return {job.__name__: (layout, job) for job, layout in layouts.items()} | {
+    groups = [f"--processes {processes}" for processes in (2, 1, 3, 2)]
+    fleet = dict(hosts=4, standbys=True, store="s3", own_flags=groups, dealing={"batch": 6})
+    shares = dict(fleet, flags="--save-every 2", dealing={"global_batch": 64, "micro_batch": 2, "additive": True})
+    steering = {}
+    for job, path in (keep_amid_faults, [ASKED]), (stop_amid_faults, []), (rollout_amid_faults, [ROLLOUT]):
+        steering[job.__name__] = dict(fleet, takes=path), job
+        steering[f"{job.__name__}_without_a_log"] = dict(shares, takes=[*path, paths.SHARES]), job
+        steering[f"{job.__name__}_without_a_store"] = dict(fleet, hosts=5, store=None, takes=path), job
+    for version in "crashes", "drifts":
+        layout = dict(hosts=5, store="file", own_flags=groups, dealing={"batch": 6})
+        steering[f"rollout_that_{version}"] = layout, lambda job, version=version: bad_rollout(job, version)
+    sharded = dict(hosts=3, store="file", own_flags=["--processes 2"], sharded=True)
+    return steering | {job.__name__: (layout, job) for job, layout in layouts.items()} | {
+        "sharded_pytorch": (dict(sharded), pytorch),
+        "sharded_pytorch_with_shares": (dict(sharded, additive=True, flags="--save-every 2"), pytorch),
         "one_machine_with_a_store": (dict(hosts=1, each=8, store="file", size=10_000_000), one_machine),
         "large_pytorch": (dict(hosts=3, each=2, store="file", large=1_500_000, flags="--save snapshots"), pytorch),
         "additive_pytorch": (dict(hosts=3, each=2, store="file", additive=True), pytorch),

@@ -1,4 +1,4 @@
-"""Jobs for what is saved behind the steps: kept steps that are still being written, commits by snapshot on disks, budgets and notices.
+"""Jobs for what is saved behind the steps: kept steps that are still being written, commits by snapshot on disks, budgets, passes and notices.
 
 As in paths.py, a job counts only if its record has a sign of each path in its `takes`.
 """
@@ -13,10 +13,11 @@ from time import monotonic as now
 
 import paths
 from faults import PATIENCE_S
-from fleet import change_disks, shell, start, until
+from fleet import Relay, change_disks, shell, start, until
 from jobs import PATIENT, unless_control
 
 UNWRITTEN = "a kept step that is applied and not yet written"
+OVERTAKEN = "steps that have overtaken a kept step"
 
 SLOW_DISK = r"""
 #define _GNU_SOURCE
@@ -75,6 +76,40 @@ def kept_step_is_unwritten(job):
                 text = fault.enter_context(unless_control(job, make_fault()))
             time.sleep(8)
         job.is_whole("D108", f"{text}, while a kept step was being written")
+    job.end()
+
+
+def kept_step_is_overtaken(job):
+    """Each put takes 0.7 s, so steps overtake a kept step. The store then falls silent, and machines are lost."""
+    pick, hosts, every = job.chance.sample, job.hosts, job.settings["keeps"][0]
+    Relay(job).put_s = 0.7
+    job.begin()
+
+    def is_just_past_a_kept_step():
+        applied = job.step("apply")
+        return applied % every >= 2 and job.step() < applied - applied % every
+
+    faults = [
+        lambda: job.killed(job.coordinators, "empty"),
+        lambda: job.killed(job.coordinators + pick(hosts, 2), "empty"),
+        lambda: job.killed(job.coordinators + hosts, "empty", hosts),
+        lambda: job.killed(pick(hosts, len(hosts) - 1), "empty"),
+        lambda: job.paused(pick(hosts, len(hosts) - 1)),
+        lambda: job.worker_hit(job.chance.choice(hosts), signal.SIGKILL),
+        lambda: job.leaving(job.chance.choice(hosts), "notice"),
+    ]
+    for make_fault in pick(faults, len(faults)):
+        until(is_just_past_a_kept_step, 30)
+        with contextlib.ExitStack() as fault:
+            with job.paused(job.s3):
+                time.sleep(0.5)
+                applied = job.step("apply")
+                kept = applied - applied % every
+                if applied > kept > job.step() and kept not in job.status().get("kept", [kept]):
+                    job.note("path", name=OVERTAKEN)
+                text = fault.enter_context(unless_control(job, make_fault()))
+            time.sleep(5)
+        job.is_whole("D108 D230", f"{text}, while steps had overtaken a kept step")
     job.end()
 
 
@@ -211,6 +246,25 @@ def blackouts_without_a_log(job):
     job.end()
 
 
+# Passes
+
+
+def losses_amid_passes(job):
+    """Members are lost in quick succession, at times with the leader, so that a later pass is itself interrupted."""
+    pick = job.chance.choice
+    job.begin(awkward=True)
+    for _ in range(12):
+        first, second = job.chance.sample(job.hosts, 2)
+        with contextlib.ExitStack() as faults:
+            texts = [faults.enter_context(unless_control(job, job.worker_hit(first, signal.SIGKILL)))]
+            time.sleep(job.chance.uniform(0, 0.4))
+            later = [job.killed([second]), job.paused([second]), job.killed([job.leader()]), job.leaving(second, "notice")]
+            texts.append(faults.enter_context(unless_control(job, pick(later))))
+            job.expect("D226 B8", job.steps_come(), f"no steps during {' + '.join(texts)}", fatal=True)
+        job.is_whole("D226", " + ".join(texts))
+    job.end()
+
+
 # Notices
 
 
@@ -252,7 +306,19 @@ def plan():
     campaigns["kept_groups"] = dict(kept, takes=[paths.KEPT]), 0.4
     unlogged = dict(kept, flags="--save-every 2", takes=[paths.KEPT, paths.WITHOUT_A_LOG])
     campaigns["kept_groups_without_a_log"] = unlogged, 0.4
+    shares = dict(kept, dealing={"global_batch": 64, "micro_batch": 2, "additive": True}, size=200_000, sent=60_000)
+    shares |= dict(compute=0.01, takes=[paths.SHARES, paths.GROUPS])
+    campaigns["shares"] = dict(shares, each=2, evaluates=100), 0.4
+    campaigns["shares_without_a_log"] = dict(shares, flags="--save-every 2", takes=[*shares["takes"], paths.WITHOUT_A_LOG]), 0.4
+    campaigns["shares_without_a_store"] = dict(shares, store=None, standbys=False, keeps=None), 0.4
     tight, variants = dict(hosts=3, each=2, size=3_000_000, sent=1_000_000, compute=0.1, own_flags=["--memory 85MB"]), {}
+    for name, flags in ("", ""), ("_without_a_log", "--save-every 2"):
+        layout = dict(shares, hosts=5, compute=0.15, flags=flags, takes=[paths.PASSES, paths.GROUPS])
+        variants[f"losses_amid_passes{name}"] = layout, losses_amid_passes
+    overtaken = dict(hosts=4, store="s3", own_flags=groups, dealing={"batch": 6}, size=1_000_000, sent=3_000, compute=0.05)
+    for name, flags in ("", "--save log"), ("_without_a_log", "--save-every 3"):
+        layout = dict(overtaken, flags=flags, keeps=(60, 500), takes=[OVERTAKEN, paths.KEPT])
+        variants[f"kept_step_is_overtaken{name}"] = layout, kept_step_is_overtaken
     patient = dict(without_a_log, hosts=4, flags=f"{PATIENT} --save-every 5")
     variants["notice_to_all_without_a_log"] = dict(patient), paths.notice_to_all
     variants["joins_without_a_log"] = dict(patient, size=1_000_000, takes=[paths.FROM_MEMORY]), paths.joins_from_memory

@@ -7,17 +7,29 @@ from pathlib import Path
 
 import torch
 
-POSITIONS = 1 << 16  # More than a job of the check ever consumes.
+POSITIONS = 1 << 17  # More than a job of the check ever consumes.
 CLIP = 1.0
 
 
-def build(large=0):
+def dealing(settings):
+    if settings.get("sharded"):
+        return {"global_batch": 36, "micro_batch": 2, "additive": settings.get("additive", False)}
+    return {"global_batch": 31, "additive": True} if settings.get("additive") else {"global_batch": 7}
+
+
+def build(large=0, sharded=False):
     """Returns a model in float64, so that rounding can't hide a wrong step, with its optimizer and scheduler."""
     torch.manual_seed(0)
     model = torch.nn.Sequential(torch.nn.Linear(6, 8), torch.nn.Tanh(), torch.nn.Linear(8, 1)).double()
     if large:
         # It is not contiguous.
         model.large = torch.nn.Parameter(torch.randn(1000, large // 1000, dtype=torch.float64).t())
+    if sharded:
+        from torch.distributed.fsdp import fully_shard
+
+        torch.distributed.init_process_group("gloo")
+        for module in model[0], model:
+            fully_shard(module)
     optimizer = torch.optim.AdamW(model.parameters(), lr=0.003)
     return model, optimizer, torch.optim.lr_scheduler.StepLR(optimizer, 20, 0.8)
 
@@ -31,7 +43,8 @@ def loss(model, samples):
 
 def weights(model):
     """Those of a large tensor are summed in runs."""
-    runs = (each.detach().reshape(-1, 1000 if each.numel() > 1000 else 1).sum(1) for each in model.parameters())
+    whole = [each.full_tensor() if hasattr(each, "full_tensor") else each for each in model.parameters()]
+    runs = (each.detach().reshape(-1, 1000 if each.numel() > 1000 else 1).sum(1) for each in whole)
     return torch.cat(list(runs)).tolist()
 
 
@@ -52,7 +65,8 @@ def main():
     record = Path(os.environ["FOLDER"], "events", f"{os.environ['NAME']}.{os.getpid()}").open("a", buffering=1)
 
     def note(kind, **facts):
-        record.write(json.dumps({"kind": kind, "at": time.monotonic(), **facts}) + "\n")
+        if not settings.get("sharded") or torch.distributed.get_rank() == 0:
+            record.write(json.dumps({"kind": kind, "at": time.monotonic(), **facts}) + "\n")
 
     def on_apply(update):
         used = update["used"].nonzero()[0]
@@ -63,9 +77,12 @@ def main():
         note("torch_receipt", step=receipt.step)
 
     settings = json.loads(os.environ["SETTINGS"])
-    model, optimizer, scheduler = build(settings.get("large", 0))
+    model, optimizer, scheduler = build(settings.get("large", 0), settings.get("sharded", False))
+    if settings.get("sharded"):
+        torch.distributed.all_gather_object(pids := [0, 0], os.getpid())
+        note("start", seed=0, slot=0, pids=pids, until=settings["until"])
     options = {"scheduler": scheduler, "clip_grad_norm": CLIP, "on_apply": on_apply, "on_commit": on_commit}
-    options |= {"global_batch": 31, "additive": True} if settings.get("additive") else {"global_batch": 7}
+    options |= dealing(settings)
     with instep.torch.join(model, optimizer, **options) as job:
         for step in job.steps(until=settings["until"]):
             if settings.get("additive"):
