@@ -50,11 +50,20 @@ def unwritten_kept_step(job):
     job.need(lambda: job.status().get("committed") == kept - 2, "the step before a kept one")
     with job.paused(job.s3):
         job.order()
-        is_overtaken = until(lambda: job.step("apply") > kept, 5)
-        job.expect("D108", not is_overtaken, f"steps went on although the kept step {kept} was not written")
+        is_committed = until(lambda: job.step() >= kept, 5)
+        job.expect("D108", not is_committed, f"receipts went on although the kept step {kept} was not written")
         if job.step("apply") >= kept:
             job.note("path", name=UNWRITTEN)
-        yield
+        yield kept
+
+
+def is_saved_before_later_receipts(job, kept, seconds):
+    """Steps may overtake a kept step, but the store must have it by the time that any of them has a receipt."""
+    deadline = now() + seconds
+    if until(lambda: job.step() > kept, seconds):
+        exported = job.export_at_rest(flags=f"--step {kept} --wait 0")
+        job.expect("D108 D230", exported == kept, f"a step after the kept step {kept} has a receipt, and its export gave {exported}")
+    time.sleep(max(0, deadline - now()))
 
 
 def kept_step_is_unwritten(job):
@@ -72,9 +81,11 @@ def kept_step_is_unwritten(job):
     ]
     for make_fault in pick(faults, len(faults)):
         with contextlib.ExitStack() as fault:
-            with unwritten_kept_step(job):
+            with unwritten_kept_step(job) as kept:
                 text = fault.enter_context(unless_control(job, make_fault()))
-            time.sleep(8)
+            is_saved_before_later_receipts(job, kept, 8)
+        until(lambda kept=kept: job.step() > kept, PATIENCE_S)
+        is_saved_before_later_receipts(job, kept, 0)
         job.is_whole("D108", f"{text}, while a kept step was being written")
     job.end()
 
