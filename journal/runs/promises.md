@@ -228,3 +228,19 @@ The first call had the first eleven campaigns at their full length. It was ended
 B8 was broken by the check's own worker, in the three jobs that begin under 759261fb. It had begun to read `WORLD_SIZE`, which that release doesn't set, and so never joined. With that mended, the three held, with 4,781 receipts and 17 faults.
 
 The differential test ran beside it with the seed 270110, and 332 of its 333 cases matched. The other was [a sound resume that is refused](../bugs/tensor-rate-after-a-checkpoint.md).
+
+## The rehearsal for 0.3.0
+The seed 20270601 ran once on 9dd0c590, with `--minutes 4 --jobs 10`, in 21 minutes at a load of 35 to 220 on 32 cores. Its 151 jobs had 68,144 steps, 359,127 receipts, 1,038 faults and 1,706 exports.
+It held 101 promises. **`kept_step_is_unwritten` broke D108, by the job's own mistake.** It still demanded that no step is applied after an unwritten kept step, and steps [may now overtake one](../overtaking-a-kept-step.md).
+Every kept step was there at its end. The job now demands that no later step has a receipt before the kept one can be exported, and held with the same seed.
+
+The list then lacked the promises of groups, shares, `--save-every`, overtaking and the new commands, which became D221 to D243. Twenty jobs were added for them. Their first runs found three mistakes of their own, and none of instep's.
+
+| what failed | why |
+| --- | --- |
+| A group's kept samples came twice. | The new worker joined `step.kept` over its processes. Unlike `step.samples`, it is the whole group's. |
+| A share of 28 samples, out of 64 among five members in micro-batches of 2, was over twice the even share. | The new judge rounded after doubling. The even shares are 12 and 14, so 28 is allowed. |
+| A campaign had no step with a kept pass. | Its seven faults had removed no member in a step. Only the two jobs that aim at passes now demand one. |
+
+## The runs for 0.3.0
+These seeds were fixed before the code was frozen: **20270701, 20270702 and 20270703.** Each is to run once, whole, with `--minutes 6 --jobs 10`, side by side.
