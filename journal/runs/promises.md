@@ -242,5 +242,7 @@ The list then lacked the promises of groups, shares, `--save-every`, overtaking 
 | A share of 28 samples, out of 64 among five members in micro-batches of 2, was over twice the even share. | The new judge rounded after doubling. The even shares are 12 and 14, so 28 is allowed. |
 | A campaign had no step with a kept pass. | Its seven faults had removed no member in a step. Only the two jobs that aim at passes now demand one. |
 
+A twenty-first job, `rollout_that_drifts_as_the_majority`, shows [the bug that was then open](../bugs/new-version-outvotes-the-old.md): on 9dd0c590 it broke D7 and D24 within 9 s. It held with that bug's fix.
+
 ## The runs for 0.3.0
 These seeds were fixed before the code was frozen: **20270701, 20270702 and 20270703.** Each is to run once, whole, with `--minutes 6 --jobs 10`, side by side.

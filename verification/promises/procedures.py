@@ -392,8 +392,17 @@ def bad_rollout(job, version):
     job.expect("D234", job.insist(f"require --program-version {version}"), "`instep require` fails", fatal=True)
     versions |= dict.fromkeys(new, "old" if job.control else version)
     for victims in [], job.coordinators, old[:1], []:
-        start(new)
-        time.sleep(job.chance.uniform(3, 8))
+        if len(new) > len(old):  # They take their first step together, as the majority.
+            job.lose(new)
+            job.insist(f"resize --min-workers {len(job.hosts)}")
+            since = now()
+            start(new)
+            job.need(lambda since=since: len(job.newest("try", since, new)) >= len(new), "the new workers' first step")
+            time.sleep(job.chance.choice([0, 0.1, 1]))
+            job.insist("resize --min-workers 1")
+        else:
+            start(new)
+            time.sleep(job.chance.uniform(3, 8))
         with job.killed(victims) as text:
             pass
         for host in new:
@@ -501,9 +510,9 @@ def plan():
         steering[job.__name__] = dict(fleet, takes=path), job
         steering[f"{job.__name__}_without_a_log"] = dict(shares, takes=[*path, paths.SHARES]), job
         steering[f"{job.__name__}_without_a_store"] = dict(fleet, hosts=5, store=None, takes=path), job
-    for version in "crashes", "drifts":
-        layout = dict(hosts=5, store="file", own_flags=groups, dealing={"batch": 6})
-        steering[f"rollout_that_{version}"] = layout, lambda job, version=version: bad_rollout(job, version)
+    for version, hosts, name in ("crashes", 5, ""), ("drifts", 5, ""), ("drifts", 9, "_as_the_majority"):
+        layout = dict(hosts=hosts, store="file", own_flags=groups, dealing={"batch": 6})
+        steering[f"rollout_that_{version}{name}"] = layout, lambda job, version=version: bad_rollout(job, version)
     sharded = dict(hosts=3, store="file", own_flags=["--processes 2"], sharded=True)
     return steering | {job.__name__: (layout, job) for job, layout in layouts.items()} | {
         "sharded_pytorch": (dict(sharded), pytorch),
