@@ -27,7 +27,8 @@ impl ResultHashes {
         }
         // The sole voter may have replayed the step since it computed it, and must not confirm itself.
         let sole_hash = self.sole_hash.filter(|(worker, hash)| self.has_another_replayed(*worker, *hash));
-        self.audit.sum().filter(|hash| self.replays.contains(hash)).or(sole_hash.map(|(_, hash)| hash))
+        let is_confirmed = |hash: &u64| self.replays.contains(hash) && self.audit.is_backed(job, *hash);
+        self.audit.sum().filter(is_confirmed).or(sole_hash.map(|(_, hash)| hash))
     }
 
     fn has_another_replayed(&self, worker: WorkerId, hash: u64) -> bool {
@@ -90,12 +91,17 @@ impl ReportedHashes for ResultHashes {
     fn unconfirmed(&self, job: &JobState) -> Option<u64> {
         let is_usable = self.is_wanted(job) && !job.must_replay();
         let first_sum = || self.first_sum.filter(|_| job.dispute == Dispute::None && !self.audit.is_contradictory());
-        is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(job).sum()).or_else(first_sum))?
+        let sum =
+            is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(job).sum()).or_else(first_sum))?;
+        sum.filter(|hash| self.audit.is_backed(job, *hash))
     }
 
     fn possible(&self, job: &JobState) -> BTreeSet<u64> {
         if !self.is_wanted(job) || job.must_replay() {
             return BTreeSet::new();
+        }
+        if job.is_judged_by_established() {
+            return self.audit.of_workers(|worker| !job.is_on_trial(worker)).possible_sums();
         }
         self.audit.possible_sums().into_iter().chain(self.first_sum).collect()
     }
