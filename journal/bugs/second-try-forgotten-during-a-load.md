@@ -22,4 +22,4 @@ Steps still wait only for a lease, so only for a learner that makes progress.
 
 **What is left.** The wait needs the lease at the moment when room becomes short. A shortage that begins before the first step after the joiner's snapshot is committed still drops the hold. We found that by reading, and no run has shown it.
 
-**Tests.** `a_second_try_lasts_until_the_worker_has_caught_up_even_if_its_host_needs_nothing_for_a_while`, and tests/test_slow_joiner.py, which is unchanged. It then passed 72 of 72 runs, six at a time on the same machine.
+**Tests.** `a_second_try_lasts_until_the_worker_has_caught_up_even_if_its_host_needs_nothing_for_a_while`, and tests/test_slow_joiner.py, which is unchanged. It then passed 122 of 122 runs, five or six at a time on the same machine.
