@@ -66,6 +66,20 @@ Every check of results passed at the first try on an H200, in a virtual machine 
 The two runs had the same code. In the first, even plain Python took twice as long, such as 2.3 ms for `Guard.check` in place of 1.0, and its slowest steps were those in which the heap grew. That machine gets each page from its hypervisor at the first touch, which is the likely cause, and is not proved.
 In the second, calm steps took 388 to 398 ms, and those beside a snapshot's drain up to 616.
 
+## The host's side, without a GPU
+These are from 9dd0c590, on two cores of a busy machine, so only their proportions count.
+
+**The slow steps are those in which the heap grows.** A lone worker handed over 0.54 GB of filled buffers in each of 60 steps, with the log's writes dropped, in three runs.
+The heap grew by a step's worth in 8 of the 180 steps, and those took 0.90 to 2.16 s. No other step took over 0.34 s, and the runs' late medians were 0.21 to 0.22 s.
+The heap grows whenever more steps wait to be saved than ever before, which was as late as step 37. It keeps up to nine steps' worth, so a job pays this at most nine times. One such step can still add a tenth to the mean of a benchmark's 40.
+To touch all those pages in advance would take 47 GB at the real size, where these runs needed only two or three steps' worth, so that was not tried.
+
+**Saving costs the agent as much as summing.** In calm steps the lanes took 0.21 to 0.24 core-seconds for each GB, and the other threads 0.19 to 0.24. Those copy and hash the log even when its writes are dropped.
+So a lone worker's benchmark charges one host with a whole fleet's saving, and the lanes are not the only threads that compete with the loop.
+
+**The adapter's Python is a small part.** With the model's 388 tensors at a width of 32 on a CPU, the loop's thread spent 1.6 ms on ending a step, 1.8 on `Guard.remember` and 1.4 on `state_dict`, by the median of 118 steps.
+The search for unsaved averages adds 8 to 24 ms to each of the first 16 steps, and 12 to 18 ms to every 32nd. That is 0.6 ms a step.
+
 ## What is left
 
 **Between two passes** the prototype had 76 ms, and plain PyTorch has 16. By arithmetic from its profile, these remain.
