@@ -135,7 +135,7 @@ pub struct Oracle {
     /// Every object that one has named.
     named_objects: FxHashSet<ObjectName>,
     /// The newest snapshot was committed while the job had no store. Or an accepted loss has gone back to it, and the
-    /// store may have rightly deleted it by then.
+    /// job had deleted it from the store by then.
     is_snapshot_on_disks: bool,
 }
 

@@ -91,7 +91,6 @@ impl Oracle {
             if !self.manifests.contains(snapshot) {
                 self.is_snapshot_on_disks = record.store.is_none();
             }
-            self.is_snapshot_on_disks |= snapshot.owner.generation < record.last_loss;
             self.manifests.push(snapshot.clone());
             self.named_objects.extend(snapshot.locations().map(|location| location.object));
         }
@@ -102,6 +101,16 @@ impl Oracle {
             self.named_objects.extend((0..segment.part_count()).map(|part| segment.object(part)));
         }
         self.records.lands(authority, ledger, record, is_unapplied(&self.log))
+    }
+
+    /// A fence has landed. If an accepted loss goes back to a snapshot that the job had deleted from its store, only the disks have it.
+    pub fn note_deleted_snapshot(&mut self, fence: &CommitRecord, storage: &Storage) {
+        let snapshot = fence.snapshot.as_ref().filter(|it| it.owner.generation < fence.last_loss);
+        if let Some((snapshot, store)) = snapshot.zip(StoreId::of(fence).map(|store| storage.store(store))) {
+            let pieces: FxHashSet<PieceKey> = store.contents.pieces().collect();
+            let is_deleted = |key: PieceKey| !pieces.contains(&key) && !store.destroyed.contains(&key);
+            self.is_snapshot_on_disks |= snapshot.locations().any(|location| is_deleted(location.key));
+        }
     }
 
     pub fn syncs(&mut self, disk: DiskId, record: &CommitRecord) {

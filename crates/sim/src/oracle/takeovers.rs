@@ -147,6 +147,7 @@ impl World {
         // A leader puts its fence back if the store loses it.
         if is_fence(record) && !self.oracle.records.has_begun(record.ballot()) {
             self.count("takeovers");
+            self.oracle.note_deleted_snapshot(record, &self.storage);
             let judged = self.judge_fence(authority, control, record, fence);
             self.check(judged);
         }
