@@ -79,6 +79,11 @@ impl Oracle {
         multiples.extend(steps.iter().filter(|step| chosen.contains(&Step(**step))));
         multiples.sort_unstable();
         multiples.dedup();
+        if record.last_loss.0 > 1 {
+            // Of the steps that later ones had displaced, an accepted loss brings back those that it finds, which may leave gaps.
+            let newest_saved = self.manifests.iter().map(|it| it.step.0).max().unwrap_or(0);
+            multiples.retain(|step| steps.contains(step) || step + u64::from(last) * every > newest_saved);
+        }
         let expected = &multiples[multiples.len().saturating_sub(last as usize)..];
         // Going back, or giving a kept step up in a move, doesn't bring back the steps that had been deleted.
         let has_lost = record.last_loss.0 > 1 || !self.missed_steps.is_empty();
