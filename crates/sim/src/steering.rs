@@ -177,12 +177,18 @@ impl Cluster {
         if ledger.stopped && !ledger.recovering && !world.operator.has_stopped && !world.steering.is_pausing() {
             world.steering.begin_resume();
         }
+        // The client repeats `instep require`, which a starting leader doesn't take. A ledger that has gone back may have lost it too.
+        let is_outdated = |version: &String| ledger.rollout.as_ref().is_some_and(|it| it.version != *version);
+        let unmet = world.steering.version.clone().filter(|it| is_outdated(it) && world.now >= world.scenario.storm);
         if ledger.stopped
             && !ledger.recovering
             && world.steering.is_pausing()
             && world.now < world.scenario.storm + COMMAND_ENDS_WITHIN
         {
             self.nemesis.note_trouble_until(world.now);
+        }
+        if let Some((version, leader)) = unmet.zip(leader) {
+            world.after(ms(1), Event::Control(leader, Input::Command(Command::Require(version))));
         }
     }
 
