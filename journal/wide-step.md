@@ -44,3 +44,9 @@ A goodput of 0.70 on such machines needs a step that doesn't wait for every host
 ## The question for real machines
 On 252 noisy machines of one core, does a calm step of wide.toml get at least 15 ms shorter when a small round has one or two owners in each circle in place of six, or do their lines take the gain back?
 That is `Tuning::links` of 1, 2 and 6, in turns, three runs each. Only if two owners gain is it worth running them on the quietest seats, which can be done by hand with the order in which hosts join.
+
+## The fall since 594fb2cb
+Earlier runs in turns on 252 machines of one core gave goodputs of 0.52, 0.53 and 0.52 for about 9dd0c590, and 0.575, 0.565 and 0.555 for 594fb2cb. **Their details are lost.** They showed no proven gain for fewer owners.
+
+The question for real machines: is the fall in the calm step or in the stalls, and which change causes it? The suspects are the shared patience, summing ahead, the watch, AWS-LC, and a lone member's borrowed tensors.
+One machine can't say. It has no network and no stolen time, which make up most of this step, and 64 hosts on six cores of a busy one took over 2 s a step with either build. Delegates begin at 192 hosts, so the fleet is again 252.

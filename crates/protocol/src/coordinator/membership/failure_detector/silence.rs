@@ -49,7 +49,7 @@ impl Silences {
         if let Some(earned) = earned {
             let earned = earned.min(OWN_SILENCE);
             reputations.raise_patience(cx.now, host, earned);
-            if cx.job.membership.hosts.len() > NARROW_FLEET {
+            if cx.job.membership.hosts.len() > NARROW_FLEET && !crate::switch!("X_NOSHARE") {
                 self.shared_patience.retain(|(_, earlier)| *earlier > earned);
                 self.shared_patience.push((cx.now, earned));
             }
