@@ -86,7 +86,7 @@ impl Tls {
 /// ring's with AVX-512, and half as quick without. The two ends need not have the same. See journal/passes.md.
 fn quickest_cipher() -> SupportedCipherSuite {
     #[cfg(target_arch = "x86_64")]
-    if !instep_protocol::switch!("X_RING") && is_x86_feature_detected!("avx512vl")
+    if is_x86_feature_detected!("avx512vl")
         && is_x86_feature_detected!("vaes")
         && is_x86_feature_detected!("vpclmulqdq")
     {

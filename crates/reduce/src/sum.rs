@@ -177,7 +177,7 @@ fn narrow_contributor<'a>(layout: &Layout, range: Range<u64>, all: &'a [Contribu
     let ([only], len) = (all, (range.end - range.start) as usize) else { return None };
     // A narrow partial doesn't say whose it is.
     let needs_rank = |(tensor, _): (usize, _)| matches!(layout.signatures()[tensor].op, Op::Broadcast(_));
-    let pays = layout.partial_bytes(&range) > len + len / 4 || (!instep_protocol::switch!("X_NOLONE") && widens_while_merging(layout, range.clone()));
+    let pays = layout.partial_bytes(&range) > len + len / 4 || widens_while_merging(layout, range.clone());
     (pays && !layout.spans(range).any(needs_rank)).then_some(only)
 }
 

@@ -73,7 +73,7 @@ impl Watch {
         keep: impl FnOnce() -> Option<KeptArrays>,
     ) -> bool {
         assert!(self.armed.is_none(), "the last result is still watched");
-        if instep_protocol::switch!("X_NOWATCH") || result.bytes < LEAST_BYTES || !self.balance.should_watch() {
+        if result.bytes < LEAST_BYTES || !self.balance.should_watch() {
             return false;
         }
         let stopwatch = Stopwatch::start();

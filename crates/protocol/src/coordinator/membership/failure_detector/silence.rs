@@ -46,13 +46,10 @@ impl Silences {
             Some(seen) if seen >= LONG_SILENCE => Some(3 * seen),
             _ => (silence >= FALSE_SUSPICION && reputations.get(whole(host)).is_some()).then_some(2 * silence),
         };
-        if silence >= ms(200) && crate::switch!("X_LOG") {
-            eprintln!("SILENCE {} {} {} {:?} {} {:?}", cx.now.as_millis(), host, silence.as_millis(), seen.map(|it| it.as_millis()), cx.fleet.slack().as_millis(), earned.map(|it| it.as_millis()));
-        }
         if let Some(earned) = earned {
             let earned = earned.min(OWN_SILENCE);
             reputations.raise_patience(cx.now, host, earned);
-            if cx.job.membership.hosts.len() > NARROW_FLEET && !crate::switch!("X_NOSHARE") {
+            if cx.job.membership.hosts.len() > NARROW_FLEET {
                 self.shared_patience.retain(|(_, earlier)| *earlier > earned);
                 self.shared_patience.push((cx.now, earned));
             }
@@ -121,11 +118,6 @@ impl Silences {
 
         self.shared_patience.retain(|(at, _)| cx.since(*at) < SHARED_FOR);
         let shared = self.shared_patience.first().map(|(_, patience)| *patience);
-        let shared = match self.patience.fast(cx, Subject::Host) {
-            Some(fast) if crate::switch!("X_CAP") => shared.min(Some(fast)),
-            Some(_) if crate::switch!("X_BRISK") => None,
-            _ => shared,
-        };
         let mut is_any_suspected = false;
         for (crew, peer) in peers() {
             let earned = reputations.get(whole(crew.host.id)).map(|reputation| reputation.patience).max(shared);
