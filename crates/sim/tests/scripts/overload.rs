@@ -197,26 +197,6 @@ fn after_one_machine_has_been_starved_another_stays_and_a_lost_one_still_goes_wi
     });
 }
 
-#[test]
-fn while_hosts_vanish_one_short_stall_does_not_make_the_fleet_wait_out_the_longest_silence() {
-    fleet(WIDE).play(|job| {
-        job.run_steps(10);
-        job.power_off_host(3);
-        job.expect_within(secs(1), "the first lost host is removed", |job| members(job) == WIDE - 1);
-        go_on(job, 15, WIDE - 1);
-        let starved = job.pause_host(7);
-        job.expect_throughout(ms(100), "the starved host stays", |job| members(job) == WIDE - 1);
-        job.end(starved);
-        go_on(job, 5, WIDE - 1);
-        let starved = job.pause_host(8);
-        job.expect_throughout(ms(180), "the starved host stays", |job| members(job) == WIDE - 1);
-        job.end(starved);
-        go_on(job, 5, WIDE - 1);
-        job.power_off_host(20);
-        job.expect_within(ms(450), "the second lost host is removed", |job| members(job) == WIDE - 2);
-    });
-}
-
 /// An open bug: journal/bugs/starved-host-removed-from-a-wide-fleet.md.
 #[test]
 #[should_panic(expected = "a healthy host is removed")]

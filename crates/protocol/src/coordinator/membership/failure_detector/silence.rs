@@ -20,9 +20,6 @@ const LONG_SILENCE: Duration = ms(175);
 
 /// In a wide fleet, every host has for so long the patience that one has earned. Starvation moves from machine to machine,
 /// some machine is nearly always starved, and a false removal there costs hundreds of handshakes.
-///
-/// That doesn't hold while hosts are vanishing. Each loss would then be waited out, which costs more than the false removals
-/// do. See journal/wide-step.md.
 const SHARED_FOR: Duration = ms(30_000);
 
 #[derive(Clone, Debug, Default)]
@@ -120,8 +117,7 @@ impl Silences {
         }
 
         self.shared_patience.retain(|(at, _)| cx.since(*at) < SHARED_FOR);
-        let are_hosts_vanishing = self.patience.fast(cx, Subject::Host).is_some();
-        let shared = self.shared_patience.first().filter(|_| !are_hosts_vanishing).map(|(_, patience)| *patience);
+        let shared = self.shared_patience.first().map(|(_, patience)| *patience);
         let mut is_any_suspected = false;
         for (crew, peer) in peers() {
             let earned = reputations.get(whole(crew.host.id)).map(|reputation| reputation.patience).max(shared);
