@@ -4,7 +4,7 @@ Status: current.
 
 ## The problem
 On 252 machines of one core, wide.toml got a goodput of 0.56, with a median step of 475 to 494 ms for 300 ms of compute. The machines were 17% busy. They lost 4% of their time to a hypervisor in the median, and 42% at worst.
-Three remedies were proposed: fewer hops in the last round, no summing by noisy hosts, and two ways for the results. **None is in the product.** This page says what the simulator makes of the first two.
+[A fall since 594fb2cb](#the-fall-since-594fb2cb) is traced further down. Three remedies were proposed: fewer hops in the last round, no summing by noisy hosts, and two ways for the results. **None is in the product.** This page says what the simulator makes of the first two.
 
 ## The noise in the simulator
 In `crates/sim/src/noise.rs` a machine stands still at random, for 18 ms on average, and handles its events afterwards. The machines' shares of stolen time are log-normal, with the measured median and worst.
@@ -49,4 +49,46 @@ That is `Tuning::links` of 1, 2 and 6, in turns, three runs each. Only if two ow
 Earlier runs in turns on 252 machines of one core gave goodputs of 0.52, 0.53 and 0.52 for about 9dd0c590, and 0.575, 0.565 and 0.555 for 594fb2cb. **Their details are lost.** They showed no proven gain for fewer owners.
 
 The question for real machines: is the fall in the calm step or in the stalls, and which change causes it? The suspects are the shared patience, summing ahead, the watch, AWS-LC, and a lone member's borrowed tensors.
-One machine can't say. It has no network and no stolen time, which make up most of this step, and 64 hosts on six cores of a busy one took over 2 s a step with either build. Delegates begin at 192 hosts, so the fleet is again 252.
+One machine can't say. It has no network and no stolen time, which make up most of this step, and 64 hosts on six cores of one at a load of 180 took over 2 s a step with either build. The checker failed one such run of 594fb2cb as hung.
+Delegates begin at 192 hosts, so the fleet is again 252.
+
+### The runs
+252 hosts, three coordinators and the store each had an AMD EPYC machine of one core. The network is a tunnel in user space. The machines lost 4 to 5% of their time to a hypervisor on average.
+Each run lasted 60 s, from 22 s after the launch, and the rows are in their order. **All ten passed the checker.** "Today" is 9dd0c590, built with the switches of 2845b972. A calm step is a planned one that was not repeated, by the leader's account.
+
+| code | seed | goodput | mean calm step, ms | a vanished host is removed after, ms | healthy hosts removed | the agents' cores | the worst machine's stolen time, % |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| today | 7101 | 0.515 | 545 | 811, 817, 810, 811 | 0 | 10.1 | 38 |
+| 594fb2cb | 7101 | 0.530 | 546 | 388, 328, 398, 415 | 1 | 9.5 | 32 |
+| today, without the shared patience | 7101 | 0.425 | 671 | 415, 387, 677, 393 | 1 | 9.2 | 40 |
+| the same, and without the other four suspects | 7101 | 0.445 | 570 | 381, 396, 485, 382 | 3 | 9.2 | 58 |
+| 594fb2cb | 7102 | 0.530 | 538 | 390, 387, 397, 503, 397 | 2 | 9.5 | 35 |
+| today | 7102 | 0.535 | 531 | 599, 614, 625, 812 | 0 | 10.1 | 40 |
+| today, with no sharing within a minute of a loss | 7103 | 0.550 | 529 | 813, 584, 391, 389 | 0 | 10.3 | 31 |
+| 594fb2cb | 7103 | 0.580 | 505 | 390, 397, 385, 391 | 0 | 9.7 | 34 |
+| today | 7103 | 0.555 | 515 | 817, 806, 819, 557 | 0 | 10.3 | 33 |
+| today, with no sharing within a minute of a loss | 7104 | 0.515 | 532 | 806, 465, 388, 398, 386 | 3, of which two before the first loss | 10.0 | 32 |
+
+### What they show
+- **The calm step has not changed.** Its mean over the three pairs is 530 ms with either build. So summing ahead, the watch, AWS-LC and the borrowed tensors cost nothing that these runs can resolve. The agents take 6% more processor time, which is 0.002 cores each.
+- **The one difference that shows is the shared patience.** Some machine stalls for over 225 ms in nearly every 30 s, so a loss is found after 740 ms on average, where 594fb2cb takes 400. Four losses a minute make that 2.3% of the time, or 0.012 of goodput.
+  The three pairs differ by 0.012 on average. The earlier 0.04 did not come again, and **we can't say what its rest was.**
+- **One run says little.** The first and the third have the same code for a calm step, and differ by 126 ms in it. Their stolen times are alike.
+- **The sharing does what it is for.** With it, three runs removed no healthy host. The seven runs that went without it after their first loss removed eight after that loss. The last run shows its limit: hosts that were silent for 551 and 820 ms were removed while it held.
+
+### The options
+| option | verdict |
+| --- | --- |
+| No sharing, as in 594fb2cb | It removes about one healthy host a minute on these machines, and each costs an exchange again. |
+| No sharing within a minute of a loss (cd36c8d6, with a test) | By the times above it gains about 0.01, less the false removals, which two runs can't show. It has those removals whenever hosts vanish. Reverted. |
+| Within a minute of a loss, sharing at most twice the longest recent silence | Not run. The logged silences of 300 to 560 ms would again make that limit 500 to 800 ms. |
+| Sharing only with hosts that have lately been late themselves | Not built. In the first run, the host that was silent for 556 ms had had no earlier silence of 200 ms as a member. |
+| **Sharing always** | Kept. It costs about 0.01 under a loss every 12 s, and less with rarer losses, and the aim is that no healthy host is removed. |
+
+### What failed
+We ran two builds side by side on the same machines, so that both would have the same noise. Their six coordinators and six members of etcd saturated the three control machines, of which a third was then stolen.
+Neither job got going, both changed leaders, and we ended the attempt. That is [the limit of starved coordinators](runs/figures-width.md#starved-coordinators). Such pairs need larger control machines.
+
+### The final code
+The questions: what are the goodputs of the code to be released, in three turns with 594fb2cb on 252 machines of one core, and what are they with 1,000 and 512 hosts, at a core for every two?
+The manual may hold only those figures. The second takes 64 machines with 8 cores, and half of them for 512.

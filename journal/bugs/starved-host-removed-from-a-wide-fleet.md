@@ -15,6 +15,7 @@ Status: open. A removal for silence is an expected failure in `crates/sim/tests/
 The removals for silence may be the price of 26473299, which took about 400 ms off a loss's stall: before it, nearly every host had earned 800 ms of patience in the job's first step. No earlier wide run is known to have had one.
 
 **Patience is now shared.** A host that was silent for 175 ms or more earned up to 800 ms, but only for itself, and the next stall is another machine's. Among more than 48 hosts, every host now has that patience for 30 s.
-A real loss in that time costs up to 0.5 s more. The first stall of a calm fleet still removes its host, since nothing tells it from a loss. The script before the expected failure shows the rule. **It has not run on real machines,** and thin lines are as they were.
+A real loss in that time costs up to 0.5 s more. The first stall of a calm fleet still removes its host, since nothing tells it from a loss. The script before the expected failure shows the rule. Thin lines are as they were.
+[On 252 real machines](../wide-step.md#what-they-show) it made such removals rarer but did not end them, and cost about 0.01 of goodput.
 
 `--patience` prevents both kinds, and makes each real loss cost that long.
