@@ -2,6 +2,69 @@
 
 An independent review, which wrote none of the runtime, made these runs. The seed was fixed beforehand. The machine had 32 cores and other work, at a load of 20 to 330. [verification.md](verification.md) has the earlier runs.
 
+## For comparison, the first runs, on 17b4704
+
+The seeds 1, 2 and 3 were fixed beforehand, and each was run once. The machine had 32 cores and other work, at a load of 25 to 67.
+**32 of the 64 promises that the check judges are broken, and 32 held.** None was left unexercised. The other 41 of the list are not its to judge.
+
+| seed | time | steps | receipts | epochs | faults | exports | held | broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 9 min 26 s | 25,658 | 265,535 | 534 | 409 | 291 | 32 | 32 |
+| 2 | 9 min 51 s | 26,138 | 285,885 | 564 | 406 | 292 | 33 | 31 |
+| 3 | 9 min 29 s | 29,177 | 306,815 | 505 | 397 | 287 | 33 | 31 |
+| all | | 80,973 | 858,235 | 1,603 | 1,212 | 870 | 32 | 32 |
+
+The nine random campaigns had 63,271 of those steps and 1,091 of the faults, and broke nothing. Every break comes from a short job.
+
+### Broken
+B3, B5, B6, B8, B9, B10, B17, B18, B19, D1, D3, D4, D6, D16, D18, D21, D22, D28, D29, D37, D41, D45, D46, D51, D52, D54, D55, D58, D80, D81, D82 and D83.
+
+instep is at fault in each. Each job broke its promises with all three seeds, unless its row says otherwise, and holds them with `--control`.
+Only the first row was not known before. A number under "cause" is that of a scenario in [tests/attacks](../../tests/attacks),
+and of its file in [journal/bugs](../../journal/bugs). Files and lines are those of 17b4704.
+
+| job | what happened | promises | cause |
+| --- | --- | --- | --- |
+| borrowed_flush | The store loses objects while the loops flush, and the job stands still until the workers' `timeout`. The flush waits for a commit, the commit for a snapshot, and the snapshot for the workers to load the state again. | B8, D41 | **802**; `poll_committed` in `crates/protocol/src/worker/mod.rs`, lines 178 to 199 |
+| one_disk_of_three | Two of three hosts pause, and the third is lost with its disk. Committed steps are lost. | B17, B19, D45 | 704 |
+| lost_store | `instep store --accept-data-loss` says that it keeps every step, and the members drop the only state. | B19, D58 | 204 |
+| witness_leaves | The leader sees later steps on a damaged disk, forgets them when that host leaves, and confirms them again. | B3, B17, B18, B19, D3, D4, D6, D46, D51 | 701 |
+| restored_ledger | One host of three commits steps and is lost. On a restored ledger the others confirm them again. | B3, B17, B18, B19, D3, D4, D6, D37; D51 with seeds 2 and 3 | 716 |
+| drift, large_drift | A member that has drifted is left alone and believed. Joiners, exports and "finished" workers have its wrong state. | B5, B17, D1, D16, D18, D21, D52 | 702 |
+| borrowed_break | A borrowed state is saved at a `break`, and is trained on. | B5, B17, D1, D18, D52 | 703 |
+| mistakes | A second submission under one name gets the first one's sum. | B6, B9 | 304 |
+| last_samples | Three of four workers are summed in the last step without a sample. | D80 | 305 |
+| export_after_break | After a `break` the export is of step 0. | D22 | 711 |
+| dead_disk | `status` counts the copies on a disk that is dead. | D45 | 109 |
+| slow_sample | One sample takes 2 s, and the job takes no further step. | B8 | 308 |
+| slow_worker | A worker that the job needs takes 1.5 s, and the job takes no further step. | B8 | 309 |
+| spare_loses_large_packets | A spare behind a wrong MTU stops all commits. | B8, D29 | 714 |
+| spare_cut_off | The member can't end while its spare is cut off. | B8, D22, D29 | 706 |
+| early_stop | The members stop early, and the spare waits on. | B8 | 705 |
+| late_return | A host returns to a finished job under a new leader, and waits on. | B8 | 709 |
+| hung_worker | A hung worker keeps its host alive after `instep stop`. | B8, D55 | 321 |
+| undialable_host | A host that can't be dialled causes over an epoch a second. | B10 | 401 |
+| host_without_peers | The healthy hosts are removed, and the faulty one stays. This depends on the hosts' random ids, and came only with seed 1. | D28 | 407 |
+| slow_store | A worker in `commit` is removed as late, again and again. | D81 | 801 |
+| commands_amid_faults | A resize fails during a takeover, an evicted host comes back, and a restarted leader lifts a stop. | D82; D54; D83 | 205; 211; 208 |
+| commands_without_hosts | A job whose hosts are gone can be neither exported nor stopped. | D52, D55 | 214 |
+
+### Held
+B1, B2, B4, B7, B11, B15, B16, D2, D5, D7, D8, D9, D10, D12, D13, D14, D20, D23, D24, D30, D31, D32, D34, D36, D39, D40, D47, D53, D56, D60, D61 and D67.
+
+That says only that this check did not break them. Scenarios break several, by means that the check leaves out, and PROMISES.md names those.
+The short jobs long_pause, short_timeout, many_vanish, full_store and store_moves broke nothing.
+The self-test catches all of its 39 forgeries.
+
+### A fourth seed
+Seed 4 was run afterwards, with the checker unchanged: 35,106 steps, 320,705 receipts and 362 faults. It broke the same 32 promises, and D40, since a new leader did not say that
+the store is full. It also showed two new bugs, and a second run of its campaign `wide` showed a third, which breaks D30. Among the three are these:
+
+- A host whose large outgoing packets were lost was removed and admitted about 90 times a minute (B10).
+- A leader that was cut off from the store did not hand over, and no step was taken for 60 s (D30).
+
+So random campaigns do find things, and every new seed is worth running.
+
 ## The check and the scenarios
 Each ran once, and the two ran side by side. The build was `df2c62bb` merged with `b9dc08b3`, the rules for overload. It lacks what was merged later, such as the piece map.
 

@@ -13,7 +13,7 @@ These are its runs, the failed and the partial ones too. No run was repeated to 
 
 | commit | seed | jobs | steps | receipts | faults | held | broken | what was broken, and by which bugs |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| `17b4704` | 1 | all 32 | 25,658 | 265,535 | 409 | 32 | **32** | B3, B5, B6, B8, B9, B10, B17, B18, B19, D1, D3, D4, D6, D16, D18, D21, D22, D28, D29, D37, D41, D45, D46, D51, D52, D54, D55, D58, D80, D81, D82 and D83. [The results](../../verification/promises/RESULTS.md) have the causes, of which 802 was new. |
+| `17b4704` | 1 | all 32 | 25,658 | 265,535 | 409 | 32 | **32** | B3, B5, B6, B8, B9, B10, B17, B18, B19, D1, D3, D4, D6, D16, D18, D21, D22, D28, D29, D37, D41, D45, D46, D51, D52, D54, D55, D58, D80, D81, D82 and D83. [The results](promises.md#for-comparison-the-first-runs-on-17b4704) have the causes, of which 802 was new. |
 | `17b4704` | 2 | all 32 | 26,138 | 285,885 | 406 | 33 | **31** | The same, but for D28. |
 | `17b4704` | 3 | all 32 | 29,177 | 306,815 | 397 | 33 | **31** | The same, but for D28. |
 | `17b4704` | 4 | all 32 | 35,106 | 320,705 | 362 | 31 | **33** | Those of seed 1, and D40: a new leader did not say that the store is full. It showed two new bugs. One is a storm of epochs while a host's large packets are lost. |
