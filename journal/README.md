@@ -158,6 +158,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An independent review of additive jobs](runs/review-additive.md)
 - [A review of stops, kept steps, rollouts, drills and the log of the loss](runs/review-of-steering.md)
 - [The soak](runs/soak.md)
+- [Sweeps of 0.3.0](runs/sweeps-of-0.3.0.md)
 - [An independent test of delegates and early release](runs/tested-delegates-and-early-release.md)
 - [An independent review of joins from memory, commits by snapshot and zones](runs/tested-joins-snapshots-and-zones.md)
 - [An independent test of kept steps](runs/tested-kept-steps.md)

@@ -82,6 +82,18 @@ def train_and_drift(drifts, words=1, flushes=False):
                 log("confirmed", is_right=bool(state["w"][-1] == step.number))
 
 
+def train_and_drift_from(first):
+    state = {"w": 0}
+
+    def apply(update):
+        state["w"] += 1 + (first is not None and update.step >= first)
+
+    with instep.join(state, apply, batch=1) as job:
+        for step in job.steps():
+            time.sleep(0.02)
+            step.advance()
+
+
 @pytest.mark.parametrize(
     ("options", "args"),
     [({}, {}), ({}, {"words": 500_000}), ({}, {"flushes": True}), ({"save_every": 0.1}, {"words": 500_000})],
@@ -101,6 +113,24 @@ def test_a_version_that_drifts_does_not_outvote_the_old_members(cluster, options
     cluster.wait_committed(cluster.status()["agreed"] + 3)
     assert all(event.is_right for event in cluster.events("count") if not event.drifts)
     assert all(event.is_right for event in cluster.events("confirmed"))
+
+
+class OutvotedError(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=OutvotedError, reason="journal/bugs/lone-old-member-is-outvoted.md")
+def test_a_version_that_drifts_does_not_outvote_a_lone_old_member(cluster):
+    cluster.coordinator(store=cluster.store(), patience=600)
+    old = cluster.host(train_and_drift_from, args={"first": None}, program_version="good")
+    cluster.wait_committed(3)
+    cluster.operate("require", "--program-version", "bad")
+    cluster.operate("resize", "--min-workers", 4)
+    step = cluster.wait_status(lambda it: it["min_workers"] == 4, "the new limit")["agreed"] + 1
+    new = cluster.host(train_and_drift_from, 3, {"first": step}, program_version="bad")
+    wait_until(lambda: not (old.running and new.running), "a host to exit", 120)
+    if not old.running:
+        raise OutvotedError
 
 
 @pytest.mark.parametrize("text", ["", "two\nlines", "x" * 101], ids=["empty", "lines", "long"])

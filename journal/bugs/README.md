@@ -11,13 +11,14 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Preemptions keep a job at a kept step for ever](2502-preemptions-during-a-kept-step.md)
 - [A cover stays in the program's table](3301-cover-stays-in-the-programs-table.md)
 - [Setting an element of extra state is refused](3306-element-of-extra-state-is-refused.md)
-- [A paused host is forgotten too soon](3402-3403-3404-silent-host-is-forgotten.md)
 - [A new leader forgets a paused host](3402-new-leader-forgets-a-paused-host.md)
 - [A pause before a preemption lowers k](3403-pause-before-a-preemption-lowers-k.md)
+- [A dry run locks the last release out again](3601-dry-run-locks-the-last-release-out.md)
 - [A new leader misses the idle members' timeout](3603-new-leader-misses-the-idle-members-timeout.md)
 - [A store that loses its data folder stops the job](3802-store-loses-its-data-folder.md)
 - [A mode that Lightning's `on_train_start` sets is refused](3905-train-mode-from-a-first-hook-is-refused.md)
 - [A notice left a stale last.ckpt](3906-notice-leaves-a-stale-last-checkpoint.md)
+- [Slurm's script misjudges the end after a lost node](4010-slurm-misjudges-the-end-after-a-lost-node.md)
 - [A stopped job needs disks that it has let go](4107-stopped-job-needs-disks-that-were-let-go.md)
 - [A tuple in place of an equal list broke the log](4123-tuple-for-a-list-breaks-the-log.md)
 - [A skipped step left NaN in extra state](4124-skipped-step-leaves-nan-in-extra-state.md)
@@ -28,23 +29,27 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A wrapped training step refuses a callback](4225-wrapped-training-step-refuses-a-callback.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
+- [The count of steps that are not finite begins again](count-of-skipped-steps-begins-again.md)
 - [One process of a test run died, and nobody knows why](crash-of-a-test-process.md)
-- [A departing host of a resumed job is held while snapshots repeat](departing-host-of-a-resumed-job.md)
 - [A drill failed a sound job on a slow machine](drill-fails-on-a-slow-machine.md)
+- [Without a store, a hung worker holds its host after a notice to all](hung-worker-outstays-a-notice-to-all.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
 - [A joiner can stay out while the store is short of room](joiner-stays-out-at-the-real-size.md)
+- [A version that drifts outvotes a lone old member](lone-old-member-is-outvoted.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
-- [A new version that drifts outvotes the old members](new-version-outvotes-the-old.md)
+- [Two moves between stores wait for their timeout](moves-that-wait-for-their-timeout.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
 - [Saving a step's change to a module's extra state lost steps, and was undone](saving-a-steps-extra-state-is-undone.md)
+- [A resume is refused if data sets are read only between steps](sets-that-are-read-only-between-steps.md)
 - [A store that is slow to answer](slow-first-byte.md)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [New checks refused programs that ran rightly on 0.2.0](sound-programs-refused-by-new-checks.md)
 - [On starved machines, a wide fleet sometimes removes a healthy host](starved-host-removed-from-a-wide-fleet.md)
 - [A tensor's storage that moves between two steps](storage-that-moves-between-steps.md)
 - [A time that an optimizer first stores after step 1](time-stored-after-the-first-step.md)
+- [A paused host's verdict is lost with the ledger](verdict-is-lost-with-the-ledger.md)
 
 ## What is left is a limit of the promises
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
@@ -377,6 +382,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A lower loss scale is undone](3305-lower-loss-scale-is-undone.md)
 - [NaN stays in a bias beside a flat array](3307-nan-stays-in-a-bias-beside-a-flat-array.md)
 - [A kept step whose snapshot was resumed is never repaired](3401-resumed-kept-step-is-not-repaired.md)
+- [A paused host is forgotten too soon](3402-3403-3404-silent-host-is-forgotten.md)
 - [A notice during a pause leaves one copy](3404-notice-during-a-pause-leaves-one-copy.md)
 - [Frozen output layer leaves workers idle](3501-frozen-output-layer-leaves-workers-idle.md)
 - [A fork's callback overwrites the old checkpoint](3502-forks-callback-overwrites-the-old-checkpoint.md)
@@ -386,7 +392,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Slim checkpoints are never rotated](3510-slim-checkpoints-are-never-rotated.md)
 - [Resigned writer logs for ever](3511-resigned-writer-logs-for-ever.md)
 - [Stand in repeats a callback's update](3512-stand-in-repeats-a-callbacks-update.md)
-- [A dry run locks the last release out again](3601-dry-run-locks-the-last-release-out.md)
 - [A takeover makes the other idle members time out](3602-takeover-makes-idle-members-time-out.md)
 - [A fork's output folder does not exist](3702-forks-output-folder-does-not-exist.md)
 - [A fork of a step of 0.2.0 overwrote and rotated the old job's checkpoints](3710-fork-of-a-released-jobs-last-step.md)
@@ -413,7 +418,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A restart after a move lifts a stop](4007-restart-after-a-move-lifts-a-stop.md)
 - [Restarts of the leader lift a stop](4008-restarts-of-the-leader-lift-a-stop.md)
 - [Hosts took kept steps away during a move to a store](4009-kept-steps-leave-during-a-move.md)
-- [Slurm's script misjudges the end after a lost node](4010-slurm-misjudges-the-end-after-a-lost-node.md)
 - [A recovered fork forgets its skipped samples](4011-recovered-fork-forgets-its-skips.md)
 - [A lost last step is listed as kept](4012-lost-last-step-is-listed-as-kept.md)
 - [A Slurm job ends in an outage at its start](4013-slurm-job-ends-in-an-outage-at-its-start.md)
@@ -476,6 +480,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An optimizer's counter was not saved if its name began like one of PyTorch's](counter-under-pytorchs-names.md)
 - [Known damage in the store was forgotten at a takeover](damage-forgotten-at-a-takeover.md)
 - [A deletion that was under way removed a record of the job whose share had just been mounted](deletion-follows-a-new-mount.md)
+- [A departing host of a resumed job is held while snapshots repeat](departing-host-of-a-resumed-job.md)
 - [DiLoCo missed a loop's average, and master weights in NumPy](diloco-average-and-numpy-masters.md)
 - [A directory store deleted more slowly than a large job wrote](directory-deletes-on-one-thread.md)
 - [A sole survivor can't tell a drift from a change by its loop](drift-taken-for-a-change.md)
@@ -537,6 +542,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [One Ctrl-C during a replay made `instep recover` offer to give up sound steps](interrupted-replay.md)
 - [Without a log, a joiner asked too late for a lost shard](joiner-behind-short-steps.md)
 - [A restarted worker froze a layer again that the job had thawed](joiner-freezes-again.md)
+- [Under `--save-every`, a joiner kept memory that it no longer needed](joiner-keeps-memory-without-a-log.md)
 - [Each PyTorch joiner stalled the job for 16 steps](joiner-walks-the-heap.md)
 - [A resumed stream of JSON read the used part of its open shard again](json-stream-is-read-again.md)
 - [K7: A finished job's result hung on one commit record](k7-one-record-names-the-last-snapshot.md)
@@ -604,6 +610,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Trouble with name servers broke up a fleet whose hosts knew each other](names-that-were-forgotten.md)
 - [NaN stayed in a bias of one element](nan-in-a-bias-of-one-element.md)
 - [A run after a killed fork began a new job](new-job-in-an-unfinished-fork.md)
+- [A new version that drifts outvotes the old members](new-version-outvotes-the-old.md)
 - [A newcomer is removed while its name is slow to look up](newcomer-and-slow-lookups.md)
 - [A healthy newcomer was removed for the time that it hashes a large state](newcomer-late-for-its-hashes.md)
 - [The job hung on the step that admitted a host which can fetch no copy](newcomer-that-fetches-no-copy.md)
@@ -672,6 +679,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The search for averages crashed other threads](search-crashes-another-thread.md)
 - [A learner never got a state while a spare on its host followed the job](second-learner-never-asks.md)
 - [A job that had skipped nearly every step finished when it was run again](second-run-excuses-skipped-steps.md)
+- [A slow joiner's second try was forgotten while it loaded](second-try-forgotten-during-a-load.md)
 - [Two autograd threads shared one bucket without a lock](sender-without-a-lock.md)
 - [A dict or a list in two places of the state was not restored as one, or not as two](shared-dicts-and-lists.md)
 - [A load parted a list that an optimizer's entry held in two places](shared-list-in-an-optimizers-entry.md)
@@ -711,7 +719,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An ended job that leaves its store named no wait](unnamed-wait-for-hosts.md)
 - [A sample that crashed every worker was never named](unreadable-sample.md)
 - [A validation inside an accumulation came a step late](validation-inside-an-accumulation.md)
-- [A paused host's verdict is lost with the ledger](verdict-is-lost-with-the-ledger.md)
 - [A wake-up was taken for bytes](wake-up-taken-for-bytes.md)
 - [Weights that FSDP had gathered ahead outlived their step](weights-gathered-ahead.md)
 - [A loop's change was taken for a drift, and undone in silence](whole-hash-taken-after-the-change.md)
