@@ -30,7 +30,7 @@ use serde::de::DeserializeOwned;
 use self::sampler::{Sample, samples};
 
 /// The messages of this version of the protocol, and of earlier ones, can't change any more. Raise it with each release.
-const RELEASED_PROTOCOL: u16 = 8;
+const RELEASED_PROTOCOL: u16 = 9;
 
 fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/golden").join(name)
