@@ -1,0 +1,22 @@
+# Second reading: the tests that changed for 0.3.0
+
+An independent review read each change to an existing test since 9dd0c590. It had written none of them, except the last, and did not run the simulator.
+**No change can excuse a wrong sum or a receipt for a step that is then lost.** One is a little looser than its reason needs.
+
+## Replaced tests
+| commit | change | verdict |
+| --- | --- | --- |
+| 76fecc70 | Steps may overtake a kept step that is not written. | Right, since the manual allows that. A silent store gives no receipts in any job, so the real demand is the new export without a wait. It runs a moment after the later receipt, and could miss a short gap. The final exports are unchanged. |
+| ab1ba63b | A leader knows the record that it read as a standby. | Right. It keeps one record, and only if that was read within 1 s of the claim. A script has the case. |
+| 4d6caca2 | A stop's step is at least the last committed one. | Right. Those steps were committed before the answer, and any later step still fails. |
+| 5ee04027 | A lone host may wait for a second one. | Right, by the rule that one copy is not enough. The job must name that wait, a witness's disk must be gone, and the excuse ends 60 s after the last notice. |
+| 1c3b3a75 | The pause of a worker that has taken no step puts no deadline off. | Stricter. |
+| 3dffb69a | After an accepted loss has gone back to an older snapshot, the disks may rebuild the step. | Right for its seed, and **a little looser.** It doesn't ask whether the store lacked that snapshot. So until the next one, a wrong deletion from the store passes if the disks still have every piece. |
+
+## Other changes
+| commit | change | verdict |
+| --- | --- | --- |
+| dbdcacbd, f1c1eb77 | The test of a version that drifts is no longer expected to fail. | Stricter: it has four cases, and also checks the old members' states and each `flush`. |
+| f0dcbb42 | The judge of the promises adds passes up. | The same for a job that is not additive. The bound grows by one rounding for each kept pass, as the manual says. A try that was not agreed counts only if it was offered, and the next pass names its samples. |
+| 7737d23e, 24485b70, a86c590f, 344d5a40 | More jobs, cases and scripts. | They only add. |
+| 6ad32ab1 | The test of `share_memory_` has five kinds of tensor. | Its author's word only: the first case is the old test, with a check of the result. |
