@@ -28,9 +28,7 @@ fn a_stopped_job_goes_on_after_a_resume_under_the_same_leader() {
     }
 }
 
-/// An open bug: journal/bugs/departing-host-of-a-resumed-job.md.
 #[test]
-#[should_panic(expected = "in vain until the departing host has left")]
 fn a_host_that_is_leaving_at_a_resume_is_let_go_although_the_others_are_too_few() {
     Setup { min_workers: 3, copies: 2, disk_delay: ms(100), ..Setup::default() }.play(|job| {
         job.run_steps(3);
