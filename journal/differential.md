@@ -74,3 +74,10 @@ All five differences were mistakes of the test, and each case is the same once t
 | `diloco,6394`, `1894`, `4517` and `1524` | Other weights with a compiled inner optimizer. | An inner optimizer does run compiled, which the manual now says. Without instep, three compiled steps of AdamW differ by 1e-6, and those of the handwritten optimizer by 0.02, since its count stays 0. | With those two, only the outer optimizer is compiled. |
 
 No case met [the joiner after an early stop](bugs/joiner-after-an-early-stop.md), which needs a very late one.
+
+## Runs for 0.3.0
+| commit | seed | cases | pairs | differences |
+| --- | --- | --- | --- | --- |
+| 9dd0c590 | 473025 | 378 | 13,577 | None. |
+
+They include the front `groups` and additive loops. Each case ran once, on an overloaded machine with AVX-512.
