@@ -98,6 +98,20 @@ No hook waits for the agent. But the agent needed all 16 cores for 0.19 s to cop
 There is now one such thread besides the hooks', which sleeps on its events and leaves previews to the hooks while they run. That explanation is not proved: on a CPU, a second Python thread and busy cores
 made 5,800 small operations take only 15 ms in place of 6. In any case the agent's 0.19 s is a floor for a lone worker's backward pass. The next thing to try is a lower priority for the lanes.
 
+## Variants that have not run on a GPU
+No GPU could be had after 5bb1e376, so no default has changed for speed, and the aims are still missed. `benchmarks/gpu/variants.py`, on the branch `gpu-variants`, takes these in turns within one job.
+It tells calm steps from those with a snapshot's drain or a growing heap, and prints how long each kind of thread waited for a core. It has been tried only on a CPU, at a tiny size.
+
+| variant | what it would show | what speaks against it as a default |
+| --- | --- | --- |
+| `idle`, `nice`: a lower priority for the lanes, the saving and the drain | whether they starve the loop's threads | Data loaders would then starve the all-reduce. |
+| `saving`: the same, but not for the lanes | whether saving alone does | More steps would wait to be saved, and the heap would grow. |
+| `slice`: short time slices for the worker's threads, as in a group | whether prompt waking is enough | It needs Linux 6.12. |
+| `apart`, `eight`: three cores for the worker, or eight for the lanes | whether fewer lanes cost less than they free | It depends on the machine. |
+| `pause`: no drain while gradients are on their way | what the drain takes from the bus and the cores | Snapshots take longer. |
+| `lean`: buckets of 96 MiB | what events and the interpreter lock cost | The first results come later. |
+| `nosum`: no checksums of gradients | the most that a fused checksum could gain | It drops a check, so it is only for measuring. |
+
 ## Known risks
 - A program that captures a CUDA graph in the middle of training, in the default global mode, fails if a snapshot is being drained just then. A data loader's pinning thread has the same effect.
 - `torch.cuda.set_per_process_memory_fraction` is not counted against spare memory.
