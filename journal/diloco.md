@@ -43,7 +43,9 @@ The aim was 0.9 on links where plain averaging gets under 0.2. These runs are fr
 | 100 local steps, at loads of about 145, 150 and 80 | 0.834, 0.898, 0.923 | 352, 272, 223 |
 
 One run of three met the aim, and the median just missed it. The slower two computed for longer than the padding, so their workers waited for each other. Another try at the third run failed at its start, on a stale build.
-The links allow 0.95. Plain averaging used them for only 60% of its time, and with exactly 200 ms of compute it could reach 0.15. The store is not capped, which favours plain averaging. [The manual](../docs/diloco.md) has the plot.
+The links allow 0.95. Plain averaging used them for only 60% of its time, and with exactly 200 ms of compute it could reach 0.15. The store is not capped, which favours plain averaging. The final loss was 1.18 with plain averaging, and 1.30 with DiLoCo, which needed nearly twice the samples for the same loss, in a fifth to a third of the time.
+
+![Held-out loss by samples and by time, with DiLoCo's quickest run](runs/diloco.png)
 
 ## What failed
 - **The first benchmark capped by address on one loopback.** Since connections carry both directions, it charged the four hosts 3.0, 2.0, 1.0 and 0 GB, which made plain averaging twice as slow as it should be. Each host now has its own link.
