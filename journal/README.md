@@ -146,6 +146,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Sweeps of 06a89498, and a test run under load](runs/after-06a89498.md)
 - [What the fixes after 0.2.0 cost the main job](runs/cost-of-the-fixes.md)
 - [What the fixes between 17b4704 and 759261fb changed and cost](runs/costs-of-the-fixes.md)
+- [The figures of 0.3.0](runs/figures-0.3.0.md)
 - [The figures of issue 36, and of going back](runs/figures-bytes.md)
 - [The figures for goodput, and what stands in the way](runs/figures-goodput.md)
 - [The figures for PyTorch and the trainers](runs/figures-pytorch.md)
@@ -159,6 +160,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A review of stops, kept steps, rollouts, drills and the log of the loss](runs/review-of-steering.md)
 - [The soak](runs/soak.md)
 - [Sweeps of 0.3.0](runs/sweeps-of-0.3.0.md)
+- [An independent test of 0.3.0, where its features meet](runs/tested-0.3.0.md)
 - [An independent test of delegates and early release](runs/tested-delegates-and-early-release.md)
 - [An independent review of joins from memory, commits by snapshot and zones](runs/tested-joins-snapshots-and-zones.md)
 - [An independent test of kept steps](runs/tested-kept-steps.md)
@@ -191,6 +193,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Second readings: a wait for records whose loss the store's log shows](readings/lost-records.md)
 - [Second readings: the tests that the new paths have replaced](readings/new-paths.md)
 - [Second readings: tests that were rearranged inside two fixes, and hosts that fall silent one by one](readings/rearranged.md)
+- [Second reading: the tests that changed for 0.3.0](readings/release-0.3.0.md)
 - [Second readings: copies of the reserve under a starting leader](readings/reserve-copies.md)
 - [Second readings: what the reviews themselves changed](readings/reviews.md)
 - [Second readings: tests of pace, and tests that a rule has replaced](readings/rules-and-paces.md)
