@@ -247,3 +247,30 @@ fn an_ended_job_of_two_hosts_leaves_its_store_after_its_wait_for_a_third() {
     let failures = Vec::from_iter(seeds.iter().filter_map(|(seed, mix)| run(*seed, mix, Verbosity::Silent).err()));
     assert!(failures.is_empty(), "{failures:#?}");
 }
+
+fn demand_pass(seed: u64, rarities: Vec<Rarity>) {
+    if let Err(failure) = run(seed, &Mix::Always(rarities, Box::new(Mix::Full)), Verbosity::Silent) {
+        panic!("{failure}");
+    }
+}
+
+/// An open bug: journal/bugs/keep-hides-the-wait-for-a-second-host.md. A change of timing may hide it.
+#[test]
+#[should_panic(expected = "waits for a snapshot of step 1, to keep it")]
+fn a_lone_host_that_is_to_keep_its_last_step_says_that_it_waits_for_a_second() {
+    demand_pass(1_501_002_987, vec![Rarity::Steered]);
+}
+
+/// An open bug: journal/bugs/survivor-waits-for-a-replay-without-a-log.md. A change of timing may hide it.
+#[test]
+#[should_panic(expected = "waiting for a snapshot, to commit the agreed steps")]
+fn a_sole_survivor_waits_for_no_replay_of_steps_that_are_in_no_log() {
+    demand_pass(1_500_003_861, vec![Rarity::SaveEvery]);
+}
+
+/// An open bug: journal/bugs/move-between-two-loops-holds-joiners.md. A change of timing may hide it.
+#[test]
+#[should_panic(expected = "stuck after step 1, waiting for the compute")]
+fn a_move_between_two_loops_counts_the_members_of_the_second() {
+    demand_pass(1_508_000_750, vec![Rarity::Kept, Rarity::Snapshots]);
+}

@@ -1,6 +1,6 @@
 //! `instep resume` and `instep keep`.
 
-use instep_protocol::coordinator::SaveMode;
+use instep_protocol::coordinator::{SaveMode, StoreRequest};
 use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, ToLeader};
@@ -151,5 +151,33 @@ fn a_stopped_job_keeps_its_last_step() {
         job.resume();
         job.run_until("a later snapshot is saved", |job| job.snapshot() > Some(step.0));
         assert_eq!(job.status().kept, [step]);
+    });
+}
+
+/// An open bug: journal/bugs/withdrawn-request-to-keep-stays.md.
+#[test]
+#[should_panic(expected = "has passed the requested")]
+fn a_request_that_is_withdrawn_while_its_record_is_on_its_way_is_forgotten() {
+    let keep = Some(KeepPolicy { every: 5, last: 5 });
+    let setup = Setup { hosts: 1, store: true, keep, finish: Finish::Advance, ..Setup::default() };
+    Setup { steady: true, timings: 1, ..setup }.play(|job| {
+        job.run_until("step 4 is applied", |job| job.applied_on(0)[0].0 == 4);
+        job.run_into_next_step();
+        job.give_notice(0);
+        job.run_until("the host has left", |job| !job.is_running(0));
+        let away = job.isolate_host(0);
+        let record = job.hold(|request| {
+            matches!(request, Request::Store { request: StoreRequest::CreateRecord { record, .. }, .. }
+                if !record.kept.requested.is_empty())
+        });
+        job.begin_keep();
+        job.run_until("the request is on its way", |job| job.is_holding(record));
+        job.command(Command::Stop);
+        assert_eq!(job.await_keep().0, 5);
+        job.resume();
+        job.end(away);
+        job.run_until("its step is passed", |job| job.ledger().agreed.0 >= 8);
+        job.release(record);
+        job.settle();
     });
 }
