@@ -274,3 +274,10 @@ fn a_sole_survivor_waits_for_no_replay_of_steps_that_are_in_no_log() {
 fn a_move_between_two_loops_counts_the_members_of_the_second() {
     demand_pass(1_508_000_750, vec![Rarity::Kept, Rarity::Snapshots]);
 }
+
+/// An open bug: journal/bugs/unnamed-wait-after-a-lost-store.md. A change of timing may hide it.
+#[test]
+#[should_panic(expected = "stuck after step 44, waiting for nothing")]
+fn an_ended_job_that_gives_its_lost_store_up_names_its_wait_for_hosts() {
+    demand_pass(1_500_013_359, vec![Rarity::SaveEvery]);
+}
