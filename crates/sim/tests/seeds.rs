@@ -281,3 +281,10 @@ fn a_move_between_two_loops_counts_the_members_of_the_second() {
 fn an_ended_job_that_gives_its_lost_store_up_names_its_wait_for_hosts() {
     demand_pass(1_500_013_359, vec![Rarity::SaveEvery]);
 }
+
+/// An open bug: journal/bugs/only-members-host-sees-another-store.md. A change of timing may hide it.
+#[test]
+#[should_panic(expected = "m0 alone holds the job up, which waits for a host that has step 5")]
+fn a_joiners_host_takes_over_if_the_only_members_host_sees_another_store() {
+    demand_pass(1_506_002_734, vec![Rarity::Snapshots]);
+}
