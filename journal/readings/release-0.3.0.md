@@ -1,7 +1,7 @@
 # Second reading: the tests that changed for 0.3.0
 
 An independent review read each change to an existing test since 9dd0c590. It had written none of them, except the last, and did not run the simulator.
-**No change can excuse a wrong sum or a receipt for a step that is then lost.** One is a little looser than its reason needs.
+**No change can excuse a wrong sum or a receipt for a step that is then lost.** One was a little looser than its reason needed, and has been tightened.
 
 ## Replaced tests
 | commit | change | verdict |
@@ -12,11 +12,16 @@ An independent review read each change to an existing test since 9dd0c590. It ha
 | 5ee04027 | A lone host may wait for a second one. | Right, by the rule that one copy is not enough. The job must name that wait, a witness's disk must be gone, and the excuse ends 60 s after the last notice. |
 | 1c3b3a75 | The pause of a worker that has taken no step puts no deadline off. | Stricter. |
 | 3dffb69a | After an accepted loss has gone back to an older snapshot, the disks may rebuild the step. | Right for its seed, and **a little looser.** It doesn't ask whether the store lacked that snapshot. So until the next one, a wrong deletion from the store passes if the disks still have every piece. |
+| 356fc5ed | The disks stand in only if the job had deleted that snapshot from the store before the fence. | Right, and it closes that gap. The first deletion is judged when it is made. |
+| 03b41551 | After an accepted loss, the kept steps may have gaps. | Right. A step may be missing only if a snapshot was saved at least `--keep-last` intervals after it, so that it was rightly deleted. |
 
 ## Other changes
 | commit | change | verdict |
 | --- | --- | --- |
 | dbdcacbd, f1c1eb77 | The test of a version that drifts is no longer expected to fail. | Stricter: it has four cases, and also checks the old members' states and each `flush`. |
 | f0dcbb42 | The judge of the promises adds passes up. | The same for a job that is not additive. The bound grows by one rounding for each kept pass, as the manual says. A try that was not agreed counts only if it was offered, and the next pass names its samples. |
-| 7737d23e, 24485b70, a86c590f, 344d5a40 | More jobs, cases and scripts. | They only add. |
+| 7737d23e, 24485b70, a86c590f, 344d5a40, 1adc1015, d17615c8 | More jobs, cases, scripts and expected failures. | They only add. |
+| a64c8ef2 | The simulated operator repeats `instep require` while the ledger has another version. | Right, as the manual asks after a new ledger. No demand has changed. |
+| 4188aaec | The simulated worker is split into files. | Its lines have only moved, and it has gained a constructor. |
+| c2a94eed | The messages of 0.3.0 are pinned. | Stricter. |
 | 6ad32ab1 | The test of `share_memory_` has five kinds of tensor. | Its author's word only: the first case is the old test, with a check of the result. |
