@@ -79,5 +79,6 @@ No case met [the joiner after an early stop](bugs/joiner-after-an-early-stop.md)
 | commit | seed | cases | pairs | differences |
 | --- | --- | --- | --- | --- |
 | 9dd0c590 | 473025 | 378 | 13,577 | None. |
+| bdb9b062 | 279126 | 376 | 13,577 | None. |
 
 They include the front `groups` and additive loops. Each case ran once, on an overloaded machine with AVX-512.
