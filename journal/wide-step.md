@@ -92,3 +92,5 @@ Neither job got going, both changed leaders, and we ended the attempt. That is [
 ### The final code
 The questions: what are the goodputs of the code to be released, in three turns with 594fb2cb on 252 machines of one core, and what are they with 1,000 and 512 hosts, at a core for every two?
 The manual may hold only those figures. The second takes 64 machines with 8 cores, and half of them for 512.
+
+A further question for those machines: is the calm step slower than that of 594fb2cb when both have the same noise? Runs in turns can't say, so two jobs of 256 hosts run side by side on the 32, with control machines of four cores.
