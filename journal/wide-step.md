@@ -46,6 +46,8 @@ On 252 noisy machines of one core, does a calm step of wide.toml get at least 15
 That is `Tuning::links` of 1, 2 and 6, in turns, three runs each. Only if two owners gain is it worth running them on the quietest seats, which can be done by hand with the order in which hosts join.
 
 ## The fall since 594fb2cb
+**It is not fixed, and only a part is traced.** The shared patience costs 0.012 to 0.015. In three sets of turns the whole fall was 0.04, 0.01 and 0.06.
+
 Earlier runs in turns on 252 machines of one core gave goodputs of 0.52, 0.53 and 0.52 for about 9dd0c590, and 0.575, 0.565 and 0.555 for 594fb2cb. **Their details are lost.** They showed no proven gain for fewer owners.
 
 The question for real machines: is the fall in the calm step or in the stalls, and which change causes it? The suspects are the shared patience, summing ahead, the watch, AWS-LC, and a lone member's borrowed tensors.
@@ -70,9 +72,9 @@ Each run lasted 60 s, from 22 s after the launch, and the rows are in their orde
 | today, with no sharing within a minute of a loss | 7104 | 0.515 | 532 | 806, 465, 388, 398, 386 | 3, of which two before the first loss | 10.0 | 32 |
 
 ### What they show
-- **The calm step has not changed.** Its mean over the three pairs is 530 ms with either build. So summing ahead, the watch, AWS-LC and the borrowed tensors cost nothing that these runs can resolve. The agents take 6% more processor time, which is 0.002 cores each.
+- **The calm step was the same on these machines,** though [not on the next](#the-final-code). Its mean over the three pairs is 530 ms with either build. So summing ahead, the watch, AWS-LC and the borrowed tensors cost nothing that these runs can resolve. The agents take 6% more processor time, which is 0.002 cores each.
 - **The one difference that shows is the shared patience.** Some machine stalls for over 225 ms in nearly every 30 s, so a loss is found after 740 ms on average, where 594fb2cb takes 400. Four losses a minute make that 2.3% of the time, or 0.012 of goodput.
-  The three pairs differ by 0.012 on average. The earlier 0.04 did not come again, and **we can't say what its rest was.**
+  The three pairs differ by 0.012 on average. The earlier 0.04 did not come again here.
 - **One run says little.** The first and the third have the same code for a calm step, and differ by 126 ms in it. Their stolen times are alike.
 - **The sharing does what it is for.** With it, three runs removed no healthy host. The seven runs that went without it after their first loss removed eight after that loss. The last run shows its limit: hosts that were silent for 551 and 820 ms were removed while it held.
 
@@ -94,3 +96,49 @@ The questions: what are the goodputs of the code to be released, in three turns 
 The manual may hold only those figures. The second takes 64 machines with 8 cores, and half of them for 512.
 
 A further question for those machines: is the calm step slower than that of 594fb2cb when both have the same noise? Runs in turns can't say, so two jobs of 256 hosts run side by side on the 32, with control machines of four cores.
+
+The code is bdb9b062, with default flags, TLS and a store, and the runs are as above. **Every run in these tables passed the checker,** without a reload or a change of leader.
+
+#### 252 machines of one core
+These were other machines, which lost 2 to 3% of their time on average. Some lacked AVX-512. The rows are in their order.
+
+| code | seed | goodput | median step; mean calm step, ms | a vanished host is removed after, ms | healthy hosts removed | the agents' cores; the leader's | median commit lag, ms | the five worst machines' stolen time, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 594fb2cb | 7201 | 0.645 | 413; 445 | 391, 386, 386, 399 | 1 | 10.8; 0.18 | 439 | 29 |
+| final | 7201 | 0.545 | 459; 508 | 808, 819, 822, 818 | 1, silent for 819 ms | 10.4; 0.18 | 441 | 36 |
+| final | 7202 | 0.600 | 436; 472 | 805, 803, 764, 816 | 0 | 11.0; 0.12 | 441 | 29 |
+| 594fb2cb | 7202 | 0.680 | 414; 429 | 382, 383, 387, 359 | 0 | 11.2; 0.17 | 437 | 27 |
+| 594fb2cb | 7203 | 0.647 | 402; 431 | 510, 380, 392, 385 | 1 | 11.1; 0.11 | 437 | 29 |
+| final | 7203 | 0.645 | 417; 441 | 656, 649, 661, 614 | 0 | 11.7; 0.12 | 436 | 31 |
+
+Each run began while the last one's final resume was still using a control machine. So first commits took 8 to 25 s, and the fifth run is scored over 57 s.
+Bare TCP for 256 KiB, the last round, took 58 ms afterwards (37 to 271). The final code's median step beyond 306 ms is 1.9 to 2.6 times that. **Both aims are missed,** which were a goodput of 0.70 or 1.3 times bare TCP.
+
+**The final code lost all three pairs, by 0.06 on average.** The later removals explain 0.015. The rest is the calm step, which was longer by 63, 43 and 10 ms. In the first set the differences were -1, -7 and 10 ms.
+- The calm step follows the starved machines. In an average second, 0.65, 0.40 and 0.48 machines lost over 45% of their time in the runs of 594fb2cb, and 1.13, 1.12 and 0.80 in those of the final code.
+- That may not be chance. The five worst machines lost more time under the newer code in all six pairs of both sets. Its agents take 5 to 7% more processor time for the same steps, and a machine that asks for more may be refused more. **That was not tested,** and the extra time was not profiled.
+- The next experiment is many short runs in turns, with the switches of 2845b972 and larger control machines. A difference of 20 ms needs about ten pairs.
+
+#### Side by side
+Two jobs of 256 hosts shared 32 machines with 8 cores, which lost 21 and 24% of their time on average.
+
+| seed | goodput: final; 594fb2cb | mean calm step, ms | the agents' cores |
+| --- | --- | --- | --- |
+| 7305 | 0.370; 0.370 | 730; 731 | 10.9; 10.2 |
+| 7306 | 0.370; 0.370 | 745; 746 | 10.6; 10.0 |
+
+So no difference shows under the same noise. It is weak evidence: the jobs share each machine's tunnel, so each would slow the other, and they may have fallen into step.
+
+#### 512 and 1,000 hosts
+Each machine had 16 hosts on 8 cores, and the coordinators and the store had four cores each. **These machines were worse than those of [the last figures](runs/figures-width.md),** which lost 7 to 12% in the median. Bare TCP was not timed.
+
+| hosts | code | seed | goodput | median step, ms | median stall at a loss, s | first commit, s | healthy hosts removed | the agents' cores; the leader's | stolen time on average; at worst, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1,000 | final | 7301 | 0.280 | 957 | 1.3 | 5.2 | 1 | 35; 0.21 | 17; 66 |
+| 1,000 | final | 7302 | 0.280 | 888 | 1.3 | 7.5 | 2 | 37; 0.38 | 21; 60 |
+| 512 | final | 7303 | 0.330 | 742 | 1.6 | 5.1 | 0 | 20; 0.18 | 20; 55 |
+| 512 | 594fb2cb | 7303 | 0.365 | 764 | 0.7 | 4.4 | 0 | 19; 0.28 | 18; 58 |
+| 512 | final | 7304 | 0.380 | 707 | 1.1 | 5.1 | 0 | 20; 0.19 | 16; 55 |
+
+All three healthy hosts were removed for a thin line. **One [stayed out for 169 s](bugs/starved-host-removed-from-a-wide-fleet.md),** and the drill waited for it after its end.
+Our next run, of 594fb2cb with 1,000 hosts, began on the same machines meanwhile. We stopped it after 45 s, and it has no figure.

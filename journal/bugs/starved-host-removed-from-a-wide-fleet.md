@@ -18,4 +18,8 @@ The removals for silence may be the price of 26473299, which took about 400 ms o
 A real loss in that time costs up to 0.5 s more. The first stall of a calm fleet still removes its host, since nothing tells it from a loss. The script before the expected failure shows the rule. Thin lines are as they were.
 [On 252 real machines](../wide-step.md#what-they-show) it made such removals rarer but did not end them, and cost about 0.01 of goodput.
 
+**A removal for a thin line can last for minutes.** In [two runs of bdb9b062 with 1,000 hosts](../wide-step.md#512-and-1000-hosts), three healthy hosts were removed for one. The first had measured 38 Mbit/s, and had to show 174, which was half the median line.
+It showed 145 when we looked, and came back after 169 s. A second job loaded the machines for 45 s of those. The absence is capped at ten minutes.
+The checker passed that run only because its 60 s ended 71 s into the wait, and the host was back before the drill gave up. It allows 93 s, so a longer run could have failed.
+
 `--patience` prevents both kinds, and makes each real loss cost that long.

@@ -1,5 +1,7 @@
 # The figures of wide fleets
 
+[The figures of 0.3.0](../wide-step.md#the-final-code) have replaced these in the manual.
+
 ## Where they come from
 The commit 91ffad0d, with default flags, TLS and a store. Machines with 8 cores ran 16 hosts each, and four more ran the coordinators and the store. Their network is a tunnel in user space.
 Runs of wide.toml lasted 62 s, and those of huge.toml 36 s, with seeds from 3541 to 3572. Each row has all three runs.
