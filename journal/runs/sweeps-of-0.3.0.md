@@ -28,6 +28,51 @@ If time is short, the new and cheap sweeps come first.
 
 Shares change in the runs of `additive`. The simulator has no groups, since a group is one worker to the protocol.
 
+## On the frozen code
+**14 of 141,640 seeds failed on `bdb9b062`, and only four of the 19 sweeps reached 20,000.** All ran beside other work, and had four hours of processor time. The whole aim needs about 20.
+The times are of one core of that loaded machine.
+
+| sweep | seeds | failed | ms a seed |
+| --- | --- | --- | --- |
+| save-every | 20,000 | 3 | 92 |
+| steered | 20,000 | 6 | 91 |
+| additive | 20,000 | 1 | 104 |
+| disk-snapshots | 20,000 | 0 | 90 |
+| full | 6,500 | 0 | 87 |
+| everyday | 6,500 | 0 | 95 |
+| snapshots | 6,250 | 2 | 89 |
+| kept | 6,250 | 0 | 95 |
+| kept,snapshots | 6,000 | 2 | 95 |
+| frozen-states | 6,000 | 0 | 88 |
+| reckless | 6,000 | 0 | 94 |
+| ending | 5,000 | 0 | 115 |
+| huge-state | 5,000 | 0 | 114 |
+| delegates | 4,000 | 0 | 145 |
+| overtaking | 2,000 | 0 | 193 |
+| wide | 700 | 0 | 263 |
+| planned | 600 | 0 | 328 |
+| long-faults | 600 | 0 | 400 |
+| many-steps | 240 | 0 | 1,091 |
+
+No failure lost a committed step or gave a wrong answer. Nine are the runtime's, from eight causes, and stay open. Where a wait is said to end, the run was repeated with a longer deadline.
+
+| `--always`, and the seed | reported as | what happens | state |
+| --- | --- | --- | --- |
+| `snapshots`, 1506002734 | hang | The only members' host sees another store. Commits stand still for as long, although a learners' host could write. | **[Open](../bugs/only-members-host-sees-another-store.md).** |
+| `steered`, 1501012745 | hang | A stopped job has lost every disk. `instep resume` doesn't end, and `status` names no wait. | **[Open](../bugs/stopped-job-hides-its-lost-data.md).** |
+| `additive`, 1502010629 | hang | At about 280 steps a second, two learners stay some 600 steps behind for 100 s. The members go on. | **[Open](../bugs/joiner-trails-very-short-steps.md).** |
+| `save-every`, 1500003861 and 1500015549 | hang | After a takeover wait, a sole survivor waits 12 s for a replay that can't come. The wait ends. | [Open](../bugs/survivor-waits-for-a-replay-without-a-log.md). |
+| `kept,snapshots`, 1508000750 | hang | A move between two loops holds the joiners for 20 s. The wait ends. | [Open](../bugs/move-between-two-loops-holds-joiners.md). |
+| `save-every`, 1500013359 | hang | An ended job rightly waits 20 s for a third host, and doesn't say so. The wait ends. | [Open](../bugs/unnamed-wait-after-a-lost-store.md). |
+| `steered`, 1501002987 | hang | A lone host rightly waits for a second, and `status` names another wait. It ends when that host returns. | [Open](../bugs/keep-hides-the-wait-for-a-second-host.md). |
+| `steered`, 1501003453 | lost step | A withdrawn request to keep a step stays in the record. Nobody was told that the step is kept. | [Open](../bugs/withdrawn-request-to-keep-stays.md). |
+| `kept,snapshots`, 1508000246 | lost step | An accepted loss brings back the displaced kept step 6, which a disk still has, and not step 9, which nobody has. `--keep-last` had deleted both. | An error of the oracle, corrected. |
+| `steered`, 1501011452 and 1501019401 | wrong receipt | A worker that rested at a stop goes on with its loop after a resume. The oracle took it for one that had left. | An error of the oracle, corrected. |
+| `steered`, 1501019578 | lost step | Seven kept steps have an unreadable slice. The scrub spends 8 s on each and puts it back, but the simulated store keeps those names unreadable, so each round is as slow. The newest is not in the first round, and its turn in the second would come 4 s after the deadline. | Damage that the scrub had not reached. The repair of that step was not seen. The oracle is not corrected, and there is no test. |
+| `snapshots`, 1506004767 | hang | The ledger and the store go back during a move. Leaders take turns, and rightly name the job's store. The simulator's operator acts 3 s after the deadline, and the run then passes. | An error of the simulator, like [1003025170](../bugs/open-seeds-of-the-long-sweeps.md). Why it acts so late was not traced. It is not corrected, and there is no test. |
+
+Two more seeds of `steered` were found in a review of rollouts, and pass now. 30003097 never ended, like 1451000213 below, and passed once that was corrected. In 31001657, the simulator's operator sent `instep require` once, to a leader that was still starting, and then started hosts of that version for ever. It now repeats the command.
+
 ## Before the freeze
 These seeds, from 1,400,000,000 on, were for finding failures. Most went to the new kinds of run, and to pairs and triples of them.
 
@@ -36,6 +81,8 @@ These seeds, from 1,400,000,000 on, were for finding failures. Most went to the 
 | `9dd0c590` | 29 | 27,600 | 4 |
 | with the fix below, and the first correction | 12 | 19,050 | 3 |
 | with the first three corrections | 14 | 4,200 | 0 |
+| with all five | 14 | 12,000 | 0 |
+| the same, with the fix of rollouts | 6 | 2,400 | 0 |
 
 The first row of the next table was known before. **One failure was the runtime's, and none lost a step.** Each seed runs to its end after its correction.
 

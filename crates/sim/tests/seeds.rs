@@ -288,3 +288,10 @@ fn an_ended_job_that_gives_its_lost_store_up_names_its_wait_for_hosts() {
 fn a_joiners_host_takes_over_if_the_only_members_host_sees_another_store() {
     demand_pass(1_506_002_734, vec![Rarity::Snapshots]);
 }
+
+/// An open bug: journal/bugs/stopped-job-hides-its-lost-data.md. A change of timing may hide it.
+#[test]
+#[should_panic(expected = "waiting for nothing; it may wait for [DataLost, NoQuorum]")]
+fn a_stopped_job_that_has_lost_every_disk_says_so() {
+    demand_pass(1_501_012_745, vec![Rarity::Steered]);
+}
