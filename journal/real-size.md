@@ -6,7 +6,7 @@ Status: current.
 Does a job of 5.26 GB a step and 15.8 GB of state stay right, and within its budgets, on several hosts with a store? `benchmarks/full_size --hosts 2 --workers 1 --compute-s 4` takes 30 steps, loses a host with its disk,
 adds a new one, kills everything, and compares every element with a value that is worked out from the sample numbers alone.
 
-[One run has finished](#the-run-that-finished), right and within its budgets, at a pace that the disk set. **In the next, on the final code, [the joiner stayed out](bugs/joiner-stays-out-at-the-real-size.md).**
+[The last four runs passed](#the-runs-of-030), three with `--save-every` and one with the log. Before them, two had passed, both with the log. In one of the others [the joiner stayed out](bugs/joiner-stays-out-at-the-real-size.md), and in two it [kept too much memory](bugs/joiner-keeps-memory-without-a-log.md).
 
 ## What rehearsals showed
 At 4% of the size the whole scenario runs in a minute, and every element was right each time. The hosts exceeded `--memory` by up to a third:
@@ -86,9 +86,48 @@ Fewer snapshots would need a longer log, and the disk was already full.
 
 ## With `--save-every`, at 2% of the size
 `--scale 0.02 --hosts 2 --workers 1 --compute-s 0.4` ran three times in each way, in turns, on eight cores of a busy machine with the store on a tmpfs. All six runs passed, within their budgets.
-**The full size has not been run again,** in either way. At this size the store is never the limit, so these runs say nothing about the disk's pace or the open faults above.
+At this size the store is never the limit, so these runs say nothing about the disk's pace or the faults above.
 
 | saving | the mean calm step, over compute and `apply` |
 | --- | --- |
 | the log | 1.63, 1.16, 1.29 |
 | `--save-every 20` | 1.15, 1.17, 1.17 |
+
+## Three runs on the code of 9dd0c590
+The machine was quiet, and had 128 GiB. Only these figures were kept, and not the interval of `--save-every`.
+
+| saving | outcome |
+| --- | --- |
+| the log | It passed, in 616 s. |
+| `--save-every`, twice | The guard on the machine's memory stopped both. The joiner's heap of results had grown to 37 and 52 GB, and once it stayed there after the admission. |
+
+[Three causes were found at 3% of the size, and fixed.](bugs/joiner-keeps-memory-without-a-log.md) Six rehearsals with `--save-every` ran on an overloaded machine: three at 3% before the fix, and one each at 3%, 5% and 8% after it, which passed.
+Their pace says nothing, at a load of 70 to 240.
+
+## The runs of 0.3.0
+Four runs in a row on bdb9b062, on one quiet machine with 32 cores of an AMD EPYC, 128 GiB and 77 GiB of free disk. No other run of that commit was made at this size. The interval of 60 s was chosen beforehand, as that of [the design](save-every.md).
+
+| | `--save-every 60` | again | again | the log |
+| --- | --- | --- | --- | --- |
+| verdict, after so many seconds | passed, 436 | passed, 402 | passed, 401 | passed, 577 |
+| wrong elements, in seven checks by workers and the export | 0 | 0 | 0 | 0 |
+| compute and `apply`, s | 3.84, 1.55 | 3.84, 1.46 | 3.84, 1.63 | 3.84, 1.38 |
+| steps 3 to 9 over those: the median, and the mean | 1.15, 1.14 | 1.13, 1.15 | 1.15, 1.14 | 1.17, 2.18 |
+| the mean of the 8 to 11 steps after the joiner's first, with one snapshot | 1.17 | 1.21 | 1.15 | |
+| steps 1 and 2, s | 13.8, 10.0 | 14.2, 6.1 | 13.8, 6.4 | 13.6, 6.7 |
+| the step in which the host is lost, s | 8.9 | 9.1 | 9.0 | 10.4 |
+| step 15, after the frozen state's, s | 9.9 | 9.2 | 9.2 | |
+| the joiner's first step, of which 9 to 10 s are its check, s | 15.4 | 16.6 | 14.9 | 19.6 |
+| after its worker's start, the joiner has loaded; has applied one step; is offered a step, s | 35, 42, 51 | 33, 41, 57 | 33, 39, 51 | 9, 15, not kept |
+| from its host's start to the end of its first step, s | 68 | 75 | 69 | 152 |
+| its heap of results in samples 3 s apart: at most, and after the admission, GB | 40, 21 | 37, 21 | 37, 21 | 26 in the first 100 s |
+| after the kill, a step is offered; the first receipt comes that much later, s | 21, 38 | 21, 37 | 21, 36 | 35, 19 |
+| the buffers of the survivor, the lost host and the joiner, GB | 53.0, 37.2, 42.1 | 52.6, 21.0, 42.1 | 52.6, 31.6, 42.1 | 36.8, 37.2, 36.8 |
+| the job's memory, GB. The guard stops it near 120 | 117.0 | 117.1 | 112.0 | 107.6 |
+| its disk, GB | 46.8 | 33.4 | 33.7 | 75.5 |
+
+- **The aim of 1.2 is met by the benchmark's calm steps, but those have no snapshot,** since the first comes at step 10 or 11. We worked the later mean out from the printed steps, and one of the three is just above the aim.
+- **The joiner has little to spare.** It applied its first step when the job was about six steps ahead, and the least `--memory` keeps six. A slower one would have to copy the state again. Its replay then took 1.2 s a step.
+  We did not trace how the 33 s until its load divide between the copy, the download and the load, nor why its first `apply` ends 6 to 8 s later.
+- **The guard has 3 GB to spare.** The peak is that of two calm members, each with its model, a snapshot's slices, its gradients and up to four steps of results.
+- **With the log, the disk still sets the pace.** Eight of 25 steps took 19 to 40 s. The aim was three passes in a row in this way too, and there was time for one. So the log has passed once on each of the last two commits that were tried.

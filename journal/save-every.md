@@ -50,4 +50,4 @@ These are single runs of 40 s on a busy machine, so only their bytes are worth c
 So memory falls only where the store is slow. A quick store commits results before they pile up in any mode.
 `no-log.toml` with six hosts of two workers had a goodput of 0.946 under its faults, with no reload, and admitted joiners in 1.02 s at worst.
 
-Neither the real size nor the step's time against Gloo was measured with the flag. `benchmarks/full_size --save-every` has not been run.
+The step's time against Gloo was not measured with the flag then. The real size [was run later](real-size.md#the-runs-of-030).

@@ -1,6 +1,6 @@
 # A joiner can stay out while the store is short of room
 
-Status: open. It is fixed at a small size. The real size has not been run again. It was known as KH1.
+Status: fixed. The real size has since [passed twice with the log](../real-size.md#the-runs-of-030), with 77 GiB free the last time. The fix had [a gap](second-try-forgotten-during-a-load.md), which is closed. It was known as KH1.
 
 **How it showed.** At [the real size](../real-size.md), on 927fe3a7, the joiner had no first step within the script's 600 s. On 1bc139d8 it had taken 71 s. The disk had 75 GiB free in place of 77, which is five times the state, and the machine's own host was busier.
 Of 242 samples of `status`, 96 waited for room in the store and 116 for the store itself. The hosts kept to their budgets. That run's logs were not kept, so we don't know how many steps the survivor took meanwhile. It was not run again.
