@@ -24,4 +24,4 @@ An independent review read each change to an existing test since 9dd0c590. It ha
 | a64c8ef2 | The simulated operator repeats `instep require` while the ledger has another version. | Right, as the manual asks after a new ledger. No demand has changed. |
 | 4188aaec | The simulated worker is split into files. | Its lines have only moved, and it has gained a constructor. |
 | c2a94eed | The messages of 0.3.0 are pinned. | Stricter. |
-| 6ad32ab1 | The test of `share_memory_` has five kinds of tensor. | Its author's word only: the first case is the old test, with a check of the result. |
+| 6ad32ab1 | The test of `share_memory_` has five kinds of tensor. | Another reader found it stricter: the first case is the old test, with a check of the result. |
