@@ -34,12 +34,14 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A drill failed a sound job on a slow machine](drill-fails-on-a-slow-machine.md)
 - [Without a store, a hung worker holds its host after a notice to all](hung-worker-outstays-a-notice-to-all.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
-- [A joiner can stay out while the store is short of room](joiner-stays-out-at-the-real-size.md)
+- [After `instep keep`, a lone host's wait for a second is not named](keep-hides-the-wait-for-a-second-host.md)
 - [A version that drifts outvotes a lone old member](lone-old-member-is-outvoted.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
+- [`instep store --none` between two loops holds the joiners for 20 s](move-between-two-loops-holds-joiners.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
 - [Two moves between stores wait for their timeout](moves-that-wait-for-their-timeout.md)
+- [Commits stand still while the only members' host sees another store](only-members-host-sees-another-store.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
 - [Saving a step's change to a module's extra state lost steps, and was undone](saving-a-steps-extra-state-is-undone.md)
 - [A resume is refused if data sets are read only between steps](sets-that-are-read-only-between-steps.md)
@@ -48,8 +50,11 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [New checks refused programs that ran rightly on 0.2.0](sound-programs-refused-by-new-checks.md)
 - [On starved machines, a wide fleet sometimes removes a healthy host](starved-host-removed-from-a-wide-fleet.md)
 - [A tensor's storage that moves between two steps](storage-that-moves-between-steps.md)
+- [Under `--save-every`, a sole survivor waits for a replay that can't come](survivor-waits-for-a-replay-without-a-log.md)
 - [A time that an optimizer first stores after step 1](time-stored-after-the-first-step.md)
+- [An ended job that gives its lost store up names no wait](unnamed-wait-after-a-lost-store.md)
 - [A paused host's verdict is lost with the ledger](verdict-is-lost-with-the-ledger.md)
+- [A withdrawn request to keep a step stays in the commit record](withdrawn-request-to-keep-stays.md)
 
 ## What is left is a limit of the promises
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
@@ -543,6 +548,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Without a log, a joiner asked too late for a lost shard](joiner-behind-short-steps.md)
 - [A restarted worker froze a layer again that the job had thawed](joiner-freezes-again.md)
 - [Under `--save-every`, a joiner kept memory that it no longer needed](joiner-keeps-memory-without-a-log.md)
+- [A joiner can stay out while the store is short of room](joiner-stays-out-at-the-real-size.md)
 - [Each PyTorch joiner stalled the job for 16 steps](joiner-walks-the-heap.md)
 - [A resumed stream of JSON read the used part of its open shard again](json-stream-is-read-again.md)
 - [K7: A finished job's result hung on one commit record](k7-one-record-names-the-last-snapshot.md)
