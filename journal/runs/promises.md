@@ -309,3 +309,30 @@ A twenty-first job, `rollout_that_drifts_as_the_majority`, shows [the bug that w
 
 ## The runs for 0.3.0
 These seeds were fixed before the code was frozen: **20270701, 20270702 and 20270703.** Each is to run once, whole, with `--minutes 6 --jobs 10`, side by side.
+
+They ran on bdb9b062, with the three jobs that need 759261fb, and took about 40 minutes. **No committed or kept step was lost, no result was wrong, and no job hung. One job of 516 broke D108.** Every job ran to its end and took its paths.
+
+| seed | jobs | steps | epochs | receipts | faults | exports | promises | replays in which D7 yielded |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 20270701 | 172 | 79,651 | 2,073 | 382,064 | 1,472 | 2,606 | all 112 held | 12 |
+| 20270702 | 172 | 83,904 | 1,968 | 403,949 | 1,414 | 2,568 | 111 held; **D108 broken** | 10 |
+| 20270703 | 172 | 83,689 | 2,007 | 403,767 | 1,358 | 2,637 | all 112 held | 13 |
+
+Thirty jobs at once took the load to 430 on 32 cores. So after eleven minutes the three checks took turns at starting jobs, and the load was then 70 to 190. No running job was paused for that.
+The campaigns ran in the first part, so each had fewer steps and faults than on a quiet machine.
+
+| the new paths, in all three | signs |
+| --- | --- |
+| committed steps with a group | 60,758 |
+| steps with uneven shares | 10,499 |
+| steps with a kept pass | 164 |
+| commits under `--save-every` | 2,189 |
+| faults while steps had overtaken a kept step | 42 |
+| steps that `instep keep` printed | 258 |
+| hosts that a rollout replaced | 90 |
+
+**`kept_steps_move` broke D108 with 20270702, by [a bug that is open](../bugs/kept-steps-unlisted-after-their-holder-returns.md).** The job had three copies on four hosts, and two of those had lost their disks in the last 6 s. A third was killed and restarted just as the job moved to a store.
+Eleven answers of status, within 1.2 s, left out up to 8 of 25 kept steps, and warned that the store lacked a part of them. Ten of those answers came when that host was listed again. The hosts then put all steps into the store.
+Every disk was emptied 4 s later, and all 44 kept steps were exported at the end. The judge was not changed, and the job was not run again.
+
+The first of those answers was right, since the steps could not be had without that host. The judge would have flagged it too, because it excuses an absent holder only in a job without a store.
