@@ -82,7 +82,7 @@ These seeds, from 1,400,000,000 on, were for finding failures. Most went to the 
 | with the fix below, and the first correction | 12 | 19,050 | 3 |
 | with the first three corrections | 14 | 4,200 | 0 |
 | with all five | 14 | 12,000 | 0 |
-| the same, with the fix of rollouts | 6 | 2,400 | 0 |
+| the same, with the fix of rollouts | 6 | 3,300 | 0 |
 
 The first row of the next table was known before. **One failure was the runtime's, and none lost a step.** Each seed runs to its end after its correction.
 
