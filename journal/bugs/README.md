@@ -35,7 +35,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Without a store, a hung worker holds its host after a notice to all](hung-worker-outstays-a-notice-to-all.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
 - [After `instep keep`, a lone host's wait for a second is not named](keep-hides-the-wait-for-a-second-host.md)
-- [Status leaves kept steps out for a second after their holder has returned](kept-steps-unlisted-after-their-holder-returns.md)
 - [A version that drifts outvotes a lone old member](lone-old-member-is-outvoted.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store --none` between two loops holds the joiners for 20 s](move-between-two-loops-holds-joiners.md)
@@ -567,6 +566,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The scrub of kept steps can chase new ones, and not come back to the old](kept-scrub-chases-new-steps.md)
 - [A step that is due to be kept is missed](kept-step-is-missed.md)
 - [After two ledgers, a job waited for ever for steps that its host had dropped, and named no command](kept-steps-that-a-rival-has-committed.md)
+- [Status leaves kept steps out for a second after their holder has returned](kept-steps-unlisted-after-their-holder-returns.md)
 - [The manual's etcd was open to the network](ks1-open-etcd.md)
 - [A token that can be guessed is accepted](ks3-guessable-token.md)
 - [The Kubernetes recipe ended a sound job at its 21st failed pod](kubernetes-counts-every-failure.md)

@@ -349,6 +349,26 @@ fn the_last_step_is_listed_only_while_the_store_has_it() {
 }
 
 #[test]
+fn status_lists_the_kept_steps_of_a_move_as_soon_as_their_holders_are_back() {
+    Setup { store_delay: ms(50), ..setup(false) }.play(|job| {
+        let first = first_kept(job);
+        job.run_until_committed(101);
+        let (before, url) = (job.status().kept, job.new_store().url());
+        job.begin_decision(DecisionKind::Store(Some(url)), false);
+        job.run_until("one has moved", |job| job.ledger().commit.store.is_some() && is_in_store(job, &first));
+        (0..3).for_each(|host| job.kill_host(host));
+        job.run_until("some are left out", |job| !job.status().kept.starts_with(&before));
+        job.run_for(ms(100));
+        let gone = Vec::from_iter(job.status().hosts.into_iter().map(|host| host.name));
+        job.start_all();
+        job.run_until("the hosts are back", |job| {
+            job.status().hosts.iter().filter(|host| !gone.contains(&host.name)).count() == 3
+        });
+        job.expect_within(ms(100), "all are listed", |job| job.status().kept.starts_with(&before));
+    });
+}
+
+#[test]
 fn status_lists_every_kept_step_while_they_move_from_the_disks_to_a_store() {
     for steps in [100, 102] {
         Setup { store_delay: ms(50), ..setup(false) }.play(|job| {

@@ -45,6 +45,8 @@ struct Fault {
     unobtainable_since: Option<Time>,
     /// None of its holders was heard at the last try.
     had_no_holder: bool,
+    /// The last host that was asked for it could not get it from any holder.
+    has_failed_fetch: bool,
     /// When a host said that it had put the slice back, until a listing has shown whether the store kept all of it.
     put_at: Option<Time>,
     /// How many listings have shown that it did not.
@@ -153,7 +155,7 @@ impl KeptScrub {
 
     /// Whether the store lacks this snapshot only because the job has moved, and the hosts are bringing it from their disks.
     pub fn is_on_its_way(&self, cx: &Context, kept: &Manifest) -> bool {
-        let is_coming = |fault: &Fault| fault.unobtainable_since.is_none() && fault.vain_puts == 0;
+        let is_coming = |fault: &Fault| !fault.has_failed_fetch && fault.vain_puts == 0;
         is_carried_by_disks(cx, kept) && self.faults_of(kept.id).all(is_coming)
     }
 
@@ -359,9 +361,10 @@ impl KeptScrub {
         if let Some((error, fault)) = error.zip(self.faults.get_mut(&slice)) {
             fault.next_try = cx.now + RETRY_AFTER;
             let since = fault.unobtainable_since.unwrap_or(cx.now);
-            fault.unobtainable_since = matches!(error, CopyError::Fetch(_)).then_some(since);
+            fault.has_failed_fetch = matches!(error, CopyError::Fetch(_));
+            fault.unobtainable_since = fault.has_failed_fetch.then_some(since);
         } else if let Some(fault) = self.faults.get_mut(&slice) {
-            (fault.put_at, fault.unobtainable_since) = (Some(cx.now), None);
+            (fault.put_at, fault.unobtainable_since, fault.has_failed_fetch) = (Some(cx.now), None, false);
             fault.next_try = cx.now + RETRY_AFTER / 5;
         }
         self.put_back(cx);
