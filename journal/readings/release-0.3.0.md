@@ -25,3 +25,6 @@ An independent review read each change to an existing test since 9dd0c590. It ha
 | 4188aaec | The simulated worker is split into files. | Its lines have only moved, and it has gained a constructor. |
 | c2a94eed | The messages of 0.3.0 are pinned. | Stricter. |
 | 6ad32ab1 | The test of `share_memory_` has five kinds of tensor. | Another reader found it stricter: the first case is the old test, with a check of the result. |
+
+## A later replacement
+Another reader, who had not written it, read ec5f8dde. A worker that is back in its loop after a resume is judged like any member, and owes its receipts again when it next leaves. That is as strict.

@@ -331,7 +331,7 @@ The campaigns ran in the first part, so each had fewer steps and faults than on 
 | steps that `instep keep` printed | 258 |
 | hosts that a rollout replaced | 90 |
 
-**`kept_steps_move` broke D108 with 20270702, by [a bug that is open](../bugs/kept-steps-unlisted-after-their-holder-returns.md).** The job had three copies on four hosts, and two of those had lost their disks in the last 6 s. A third was killed and restarted just as the job moved to a store.
+**`kept_steps_move` broke D108 with 20270702, by [a bug that has been fixed since](../bugs/kept-steps-unlisted-after-their-holder-returns.md).** The job had three copies on four hosts, and two of those had lost their disks in the last 6 s. A third was killed and restarted just as the job moved to a store.
 Eleven answers of status, within 1.2 s, left out up to 8 of 25 kept steps, and warned that the store lacked a part of them. Ten of those answers came when that host was listed again. The hosts then put all steps into the store.
 Every disk was emptied 4 s later, and all 44 kept steps were exported at the end. The judge was not changed, and the job was not run again.
 

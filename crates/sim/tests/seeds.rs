@@ -289,6 +289,13 @@ fn a_joiners_host_takes_over_if_the_only_members_host_sees_another_store() {
     demand_pass(1_506_002_734, vec![Rarity::Snapshots]);
 }
 
+/// An open bug: journal/bugs/joiner-trails-very-short-steps.md. A change of timing may hide it.
+#[test]
+#[should_panic(expected = "never steady with all 4 workers")]
+fn a_joiner_catches_up_with_hundreds_of_steps_a_second() {
+    demand_pass(1_502_010_629, vec![Rarity::Additive]);
+}
+
 /// An open bug: journal/bugs/stopped-job-hides-its-lost-data.md. A change of timing may hide it.
 #[test]
 #[should_panic(expected = "waiting for nothing; it may wait for [DataLost, NoQuorum]")]
