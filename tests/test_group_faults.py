@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 import instep
-from harness import first_to, flagged, host_name, log, wait_until
+from harness import await_flag, first_to, flagged, host_name, log, wait_until
 from harness.cluster import command_for
 from instep import _native
 from test_groups import SIZE, gradient, replay, submit_in_parts
@@ -41,11 +41,15 @@ def strike(how):
 
 def train(victim=None, where=None, how=None, spins=False, timeout=600):
     """With `spins`, the victim's fellows are busy until the test frees them, as in a collective on a GPU."""
-    state, process = {"w": np.zeros(SIZE), "step_of": np.zeros(MOST_SAMPLES, np.int32)}, _native.place_in_group()[0]
+    state = {"w": np.zeros(SIZE), "step_of": np.zeros(MOST_SAMPLES, np.int32)}
+    process, processes = _native.place_in_group()
 
     def reach(place, step):
         if place == where and step >= 4 and first_to(f"{place} in {process}"):
             if process == victim:
+                # A fellow that has not got here would leave its spin to the process that replaces it.
+                for fellow in range(processes if spins else 0):
+                    await_flag(f"{place} in {fellow}")
                 strike(how)
             while spins and process != victim and not flagged("free"):
                 pass
