@@ -99,7 +99,7 @@ There is now one such thread besides the hooks', which sleeps on its events and 
 made 5,800 small operations take only 15 ms in place of 6. In any case the agent's 0.19 s is a floor for a lone worker's backward pass. The next thing to try is a lower priority for the lanes.
 
 ## Variants that have not run on a GPU
-No GPU could be had after 5bb1e376, so no default has changed for speed, and the aims are still missed. `benchmarks/gpu/variants.py`, on the branch `gpu-variants`, takes these in turns within one job.
+No GPU could be had after 5bb1e376, so no default has changed for speed, and the aims are still missed. `benchmarks/gpu/variants.py`, in commit 94adff8c, takes these in turns within one job.
 It tells calm steps from those with a snapshot's drain or a growing heap, and prints how long each kind of thread waited for a core. It has been tried only on a CPU, at a tiny size.
 
 | variant | what it would show | what speaks against it as a default |
