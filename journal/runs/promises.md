@@ -336,3 +336,5 @@ Eleven answers of status, within 1.2 s, left out up to 8 of 25 kept steps, and w
 Every disk was emptied 4 s later, and all 44 kept steps were exported at the end. The judge was not changed, and the job was not run again.
 
 The first of those answers was right, since the steps could not be had without that host. The judge would have flagged it too, because it excuses an absent holder only in a job without a store.
+
+After the fix, `kept_steps_move` alone ran with 20270702, 20270711 and 20270712, and broke nothing. A seed doesn't fix the timing, so the evidence for the fix is its script.
