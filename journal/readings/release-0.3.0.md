@@ -28,3 +28,11 @@ An independent review read each change to an existing test since 9dd0c590. It ha
 
 ## A later replacement
 Another reader, who had not written it, read ec5f8dde. A worker that is back in its loop after a resume is judged like any member, and owes its receipts again when it next leaves. That is as strict.
+
+## The last two changes
+A reader who had written neither read these.
+
+| commit | change | verdict |
+| --- | --- | --- |
+| e231e494 | With `spins`, a group's victim strikes only once its fellows have taken their flags. | At least as strict, in all three tests that use `spins`: no assertion or limit has changed, and the fellows now always spin. A fellow that never comes fails the test. The diagnosis is right: in the failed run, both fellows raised `HostError` in `next_step`, and their flags were made 0.94 s after the victim's, when the group had been replaced. A fellow that is still in `next_step` at the strike is now met only by chance, in the cases without `spins`. |
+| 9a61e3e5 | Only a failed fetch makes a kept step of a move count as missing. | It affects only the kept steps and the warning of `status`, and a line of the log. Only `is_on_its_way` and the line that sets `unobtainable_since` read the new field, and `unobtainable_since` gets the same values as before. Nothing that is saved has changed. |
