@@ -34,6 +34,8 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A drill failed a sound job on a slow machine](drill-fails-on-a-slow-machine.md)
 - [Without a store, a hung worker holds its host after a notice to all](hung-worker-outstays-a-notice-to-all.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
+- [A joiner trails a job of very short steps](joiner-trails-very-short-steps.md)
+- [Joiners wait for a commit, and the commit for their snapshot](joiners-and-a-damaged-store-wait-for-each-other.md)
 - [After `instep keep`, a lone host's wait for a second is not named](keep-hides-the-wait-for-a-second-host.md)
 - [A version that drifts outvotes a lone old member](lone-old-member-is-outvoted.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
@@ -43,12 +45,14 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Two moves between stores wait for their timeout](moves-that-wait-for-their-timeout.md)
 - [Commits stand still while the only members' host sees another store](only-members-host-sees-another-store.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
+- [A rescue snapshot that is no longer needed blocks a kept step](rescue-snapshot-blocks-a-kept-step.md)
 - [Saving a step's change to a module's extra state lost steps, and was undone](saving-a-steps-extra-state-is-undone.md)
 - [A resume is refused if data sets are read only between steps](sets-that-are-read-only-between-steps.md)
 - [A store that is slow to answer](slow-first-byte.md)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [New checks refused programs that ran rightly on 0.2.0](sound-programs-refused-by-new-checks.md)
 - [On starved machines, a wide fleet sometimes removes a healthy host](starved-host-removed-from-a-wide-fleet.md)
+- [A stopped job that has lost every disk doesn't say so](stopped-job-hides-its-lost-data.md)
 - [A tensor's storage that moves between two steps](storage-that-moves-between-steps.md)
 - [Under `--save-every`, a sole survivor waits for a replay that can't come](survivor-waits-for-a-replay-without-a-log.md)
 - [A time that an optimizer first stores after step 1](time-stored-after-the-first-step.md)

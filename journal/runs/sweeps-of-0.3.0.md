@@ -29,8 +29,8 @@ If time is short, the new and cheap sweeps come first.
 Shares change in the runs of `additive`. The simulator has no groups, since a group is one worker to the protocol.
 
 ## On the frozen code
-**14 of 141,640 seeds failed on `bdb9b062`, and only four of the 19 sweeps reached 20,000.** All ran beside other work, and had four hours of processor time. The whole aim needs about 20.
-The times are of one core of that loaded machine.
+**18 of 226,140 seeds failed on `bdb9b062`, and only ten of the 19 sweeps reached 20,000.** The first 141,640 ran beside other work, and had four hours of processor time. The whole aim needs about 20.
+The times are of those seeds, on one core of that loaded machine. The other 84,500 continued seven of the ranges, beside the test suite.
 
 | sweep | seeds | failed | ms a seed |
 | --- | --- | --- | --- |
@@ -38,13 +38,13 @@ The times are of one core of that loaded machine.
 | steered | 20,000 | 6 | 91 |
 | additive | 20,000 | 1 | 104 |
 | disk-snapshots | 20,000 | 0 | 90 |
-| full | 6,500 | 0 | 87 |
-| everyday | 6,500 | 0 | 95 |
-| snapshots | 6,250 | 2 | 89 |
-| kept | 6,250 | 0 | 95 |
-| kept,snapshots | 6,000 | 2 | 95 |
-| frozen-states | 6,000 | 0 | 88 |
-| reckless | 6,000 | 0 | 94 |
+| full | 20,000 | 0 | 87 |
+| everyday | 20,000 | 1 | 95 |
+| snapshots | 20,000 | 3 | 89 |
+| kept | 20,000 | 2 | 95 |
+| kept,snapshots | 20,000 | 2 | 95 |
+| frozen-states | 20,000 | 0 | 88 |
+| reckless | 8,000 | 0 | 94 |
 | ending | 5,000 | 0 | 115 |
 | huge-state | 5,000 | 0 | 114 |
 | delegates | 4,000 | 0 | 145 |
@@ -54,11 +54,13 @@ The times are of one core of that loaded machine.
 | long-faults | 600 | 0 | 400 |
 | many-steps | 240 | 0 | 1,091 |
 
-No failure lost a committed step or gave a wrong answer. Nine are the runtime's, from eight causes, and stay open. Where a wait is said to end, the run was repeated with a longer deadline.
+No failure lost a committed step or gave a wrong answer. Eleven are the runtime's, from ten causes, and stay open. Where a wait is said to end, the run was repeated with a longer deadline.
 
 | `--always`, and the seed | reported as | what happens | state |
 | --- | --- | --- | --- |
 | `snapshots`, 1506002734 | hang | The only members' host sees another store. Commits stand still for as long, although a learners' host could write. | **[Open](../bugs/only-members-host-sees-another-store.md).** |
+| `snapshots`, 1506018792 | hang | No member is left, and the store loses part of the snapshot. Joiners with an uncommitted state wait for a commit, which waits for a snapshot. | **[Open](../bugs/joiners-and-a-damaged-store-wait-for-each-other.md).** |
+| `kept`, 1507007373 | hang | A rescue snapshot of an old step never ends once the lost host is back, so that of a kept step never begins. | **[Open](../bugs/rescue-snapshot-blocks-a-kept-step.md).** |
 | `steered`, 1501012745 | hang | A stopped job has lost every disk. `instep resume` doesn't end, and `status` names no wait. | **[Open](../bugs/stopped-job-hides-its-lost-data.md).** |
 | `additive`, 1502010629 | hang | At about 280 steps a second, two learners stay some 600 steps behind for 100 s. The members go on. | **[Open](../bugs/joiner-trails-very-short-steps.md).** |
 | `save-every`, 1500003861 and 1500015549 | hang | After a takeover wait, a sole survivor waits 12 s for a replay that can't come. The wait ends. | [Open](../bugs/survivor-waits-for-a-replay-without-a-log.md). |
@@ -70,6 +72,8 @@ No failure lost a committed step or gave a wrong answer. Nine are the runtime's,
 | `steered`, 1501011452 and 1501019401 | wrong receipt | A worker that rested at a stop goes on with its loop after a resume. The oracle took it for one that had left. | An error of the oracle, corrected. |
 | `steered`, 1501019578 | lost step | Seven kept steps have an unreadable slice. The scrub spends 8 s on each and puts it back, but the simulated store keeps those names unreadable, so each round is as slow. The newest is not in the first round, and its turn in the second would come 4 s after the deadline. | Damage that the scrub had not reached. The repair of that step was not seen. The oracle is not corrected, and there is no test. |
 | `snapshots`, 1506004767 | hang | The ledger and the store go back during a move. Leaders take turns, and rightly name the job's store. The simulator's operator acts 3 s after the deadline, and the run then passes. | An error of the simulator, like [1003025170](../bugs/open-seeds-of-the-long-sweeps.md). Why it acts so late was not traced. It is not corrected, and there is no test. |
+| `kept`, 1507013604 | needless reload | Step 19 is committed, 21 is agreed, and 20 is to be kept. Every worker that had applied them is dead, and their successors have only loaded step 18. A new leader gives step 21 up although a host has its results, so that they stop at 20 and save it. No living worker had step 21. | The runtime does this on purpose (`drop_overtaking`), and the oracle lacks that rule. The run ends at that fence, so the rest was not seen. The oracle is not corrected, and this seed has no test. |
+| `--everyday` alone, 1505012490 | hang | Of 16 workers, two are three to ten times as slow as most others, and shares stay even since some are not additive. They are removed as stragglers six times, as the manual says. The job commits 594 steps. | An error of the oracle, which demands that all 16 stay members. It is not corrected, and there is no test. |
 
 Two more seeds of `steered` were found in a review of rollouts, and pass now. 30003097 never ended, like 1451000213 below, and passed once that was corrected. In 31001657, the simulator's operator sent `instep require` once, to a leader that was still starting, and then started hosts of that version for ever. It now repeats the command.
 
