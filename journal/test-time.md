@@ -155,3 +155,7 @@ The simulator still ended after six and a half minutes, three after the other bu
 
 The first run failed three of 3,785: a golden file was stale, a test knew the arena's old layout, and one covered the tmpfs that held the checkout. The second found [a small disk that filled](bugs/least-disk-holds-two-old-snapshots.md).
 Two of etcd's tests also missed their deadline of 300 ms in it, while eight jobs that write to the same disk ran beside them.
+
+## The release of 0.3.0
+A run on c756e541, with the simulator's sweeps on about half of the cores for most of it, took 32 minutes, and failed 3 of 3,933. Four of those minutes were the wait for [a sharded job that hung](bugs/sharded-processes-lay-the-state-out-differently.md).
+The others were [a refused write](bugs/least-disk-refuses-a-write-under-load.md), and a test of groups that was itself wrong: its victim could strike before the others had begun to spin, and their replacements then spun for ever.

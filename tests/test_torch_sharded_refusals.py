@@ -159,6 +159,44 @@ def test_a_mistaken_program_is_refused(cluster, mistake):
     assert mistake in LATER or not cluster.events("advanced")
 
 
+class Note:
+    def __init__(self, text):
+        self.text = text
+
+    def state_dict(self):
+        return {"text": self.text}
+
+    def load_state_dict(self, saved):
+        self.text = saved["text"]
+
+
+def begin_differently(texts, seeds):
+    torch.distributed.init_process_group("gloo")
+    process = int(os.environ["RANK"])
+    torch.manual_seed(seeds[process])
+    model, note = sharded(layers()), Note(texts[process])
+    with instep.torch.join(model, torch.optim.SGD(model.parameters()), batch=1, extra_state={"note": note}) as job:
+        for step in job.steps(2):
+            model(torch.full((1, 4), step.samples[0] + 1.0)).sum().backward()
+            step.advance()
+    log("ended", text=note.text)
+
+
+# The arrays begin at a multiple of 64 bytes, so one of these lengths would put that between the two seeds' states.
+@pytest.mark.parametrize("length", [1, 17, 33, 49])
+def test_processes_may_begin_with_seeds_and_texts_of_their_own(cluster, length):
+    args = {"texts": ["a" * length, "b" * length], "seeds": [1, 2**64 - 1]}
+    cluster.finish(cluster.host(begin_differently, args=args, processes=2, patience=300))
+    assert [event.text for event in cluster.events("ended")] == ["a" * length] * 2
+
+
+def test_initial_states_of_different_sizes_are_refused(cluster):
+    args = {"texts": ["a", "b" * 100], "seeds": [0, 0]}
+    host = cluster.host(begin_differently, args=args, processes=2, patience=300)
+    assert host.wait(200) != 0
+    assert "the initial states of processes 0 and 1 of this worker differ in `" in host.output()
+
+
 def drop_batch(by, sets_to_none, computes_another):
     torch.distributed.init_process_group("gloo")
     # The second process has no rows of the last layer.

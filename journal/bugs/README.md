@@ -37,6 +37,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A joiner trails a job of very short steps](joiner-trails-very-short-steps.md)
 - [Joiners wait for a commit, and the commit for their snapshot](joiners-and-a-damaged-store-wait-for-each-other.md)
 - [After `instep keep`, a lone host's wait for a second is not named](keep-hides-the-wait-for-a-second-host.md)
+- [The least `--disk` sometimes refuses a write on a busy machine](least-disk-refuses-a-write-under-load.md)
 - [A version that drifts outvotes a lone old member](lone-old-member-is-outvoted.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store --none` between two loops holds the joiners for 20 s](move-between-two-loops-holds-joiners.md)
@@ -692,6 +693,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A job that had skipped nearly every step finished when it was run again](second-run-excuses-skipped-steps.md)
 - [A slow joiner's second try was forgotten while it loaded](second-try-forgotten-during-a-load.md)
 - [Two autograd threads shared one bucket without a lock](sender-without-a-lock.md)
+- [A sharded job never saves its first snapshot](sharded-processes-lay-the-state-out-differently.md)
 - [A dict or a list in two places of the state was not restored as one, or not as two](shared-dicts-and-lists.md)
 - [A load parted a list that an optimizer's entry held in two places](shared-list-in-an-optimizers-entry.md)
 - [A coordinator crawled if the name of etcd was slow to look up](slow-lookup-of-etcd.md)

@@ -136,6 +136,21 @@ impl<R: Replica> Head<R> {
         Ok(())
     }
 
+    /// Before the first load the processes' states may differ. But each process of a sharded one places its own rows, so
+    /// no snapshot could be proved if the arrays lay elsewhere in one of them.
+    fn check_layouts(&self, answers: &[Audited]) -> Result<(), Error> {
+        let differs = |answer: &Audited| answer.hashes.state_bytes() != answers[0].hashes.state_bytes();
+        let Some(process) = answers.iter().position(differs).filter(|_| self.is_sharded() && !self.has_loaded) else {
+            return Ok(());
+        };
+        let surveys = self.read(&Order::Survey(0..0))?;
+        let difference = decoded::<Survey>(&surveys[0])?.difference(&decoded(&surveys[process])?);
+        Err(Error::Misuse(format!(
+            "the initial states of processes 0 and {process} of this worker differ in {difference}\n\
+             hint: with a sharded model, give every process the same numbers, strings and shapes in its state"
+        )))
+    }
+
     fn note_agreed(&self, blocks: Range<u64>) {
         if !self.has_agreed(&blocks) {
             self.agreed.borrow_mut().push(blocks);
@@ -223,6 +238,7 @@ impl<R: Replica> Relay for Head<R> {
     fn audit(&mut self, step: StepNumber, duty: Duty) -> Result<Hashes, Error> {
         self.expected_audit = None;
         let answers: Vec<Audited> = self.ask(Question::Audit(step, duty), None)?;
+        self.check_layouts(&answers)?;
         let plan = Plan::new(step, duty, self.local.blocks());
         let runs = [plan.share_blocks(), plan.window()];
         self.compare(&answers, &runs)?;

@@ -68,7 +68,9 @@ def _settings() -> dict[str, _Setting]:
 class Arithmetic:
     """How the job's first worker rounds. It is part of the state, so every joiner receives it."""
 
-    def __init__(self, device: torch.device, *, is_only_fused: bool = False, is_portable: bool = False) -> None:
+    def __init__(
+        self, device: torch.device, *, is_only_fused: bool = False, is_portable: bool = False, may_draw: bool = True
+    ) -> None:
         """A step that `is_only_fused` calls nothing of MKL, whose square root differs between Intel and AMD.
 
         One that `is_portable` has only `instep.torch.AdamW`, which should give the same probe on every device.
@@ -77,7 +79,9 @@ class Arithmetic:
         self._settings = _settings()
         self._ours = {name: setting.read() for name, setting in self._settings.items()}
         probe = {_PORTABLE_PROBE: _portable_probe(device)} if is_portable else {"probe": _probe(device)}
-        self._ours |= {"seed": str(torch.initial_seed()), **probe, "setup": _setup(device)}
+        self._may_draw = may_draw
+        # A sharded state must be laid out alike in all processes, and each may have a seed of its own.
+        self._ours |= {"seed": str(torch.initial_seed() if may_draw else 0), **probe, "setup": _setup(device)}
         if is_only_fused and device.type == "cpu":
             self._ours[_FUSED_PROBE] = _probe(device, fused=True)
         self._jobs: dict[str, Any] = self._ours
@@ -103,7 +107,7 @@ class Arithmetic:
         self._jobs = state
 
     @contextlib.contextmanager
-    def as_the_job(self, step: int, *, may_draw: bool = True) -> Iterator[None]:
+    def as_the_job(self, step: int) -> Iterator[None]:
         """Switches to the job's settings and to this step's random numbers, and afterwards back to the loop's own."""
         with contextlib.ExitStack() as undo:
             for name, setting in self._settings.items():
@@ -115,7 +119,7 @@ class Arithmetic:
             for generator in generators_of(self._device):
                 undo.callback(generator.set_state, generator.get_state())
                 generator.manual_seed(int.from_bytes(digest, "little"))
-            seeded = [] if may_draw else [(each, each.get_state()) for each in generators_of(self._device)]
+            seeded = [] if self._may_draw else [(each, each.get_state()) for each in generators_of(self._device)]
             yield
             if not all(torch.equal(generator.get_state(), state) for generator, state in seeded):
                 raise changed_state(

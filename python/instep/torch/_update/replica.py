@@ -75,7 +75,10 @@ class Training(Trained):
         self.sampling = Sampling()
         is_fused = all(group.get("fused") for optimizer in optimizers for group in optimizer.param_groups)
         self._arithmetic = Arithmetic(
-            self._device, is_only_fused=is_fused and not program.runs_own_code(), is_portable=are_portable(self._layers)
+            self._device,
+            is_only_fused=is_fused and not program.runs_own_code(),
+            is_portable=are_portable(self._layers),
+            may_draw=not self.sharding.spans_processes,
         )
         self._apply_uncompiled = uncompiled(Training._apply)
         self.may_have_compiled = False
@@ -204,7 +207,7 @@ class Training(Trained):
         is_format_4 = self.state.is_format_4 = LEFT not in update
         # The first steps may be skipped, while a scaler backs off.
         is_first = is_amended or not self.usage.has_stepped
-        arithmetic = self._arithmetic.as_the_job(update.step, may_draw=not self.sharding.spans_processes)
+        arithmetic = self._arithmetic.as_the_job(update.step)
         with arithmetic, self.averages.applying(), self.leftovers.with_hint():
             scaler = self._take_results(update)
             with self._outside.watching(update.step), self.freezing.watching() as changed_flags:
