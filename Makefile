@@ -84,7 +84,7 @@ test-tools: build tools network-tools s3-server .venv/test.installed .venv/train
 
 .PHONY: releases
 # They borrow PyTorch and the trainers from this checkout.
-releases: $(addsuffix /python/instep/_native.abi3.so,$(INSTEP_RELEASED) $(INSTEP_LAST_RELEASE) $(RELEASES)/594fb2cb) .venv/test.installed .venv/trainers.installed
+releases: $(addsuffix /python/instep/_native.abi3.so,$(INSTEP_RELEASED) $(INSTEP_LAST_RELEASE) $(RELEASES)/594fb2cb $(RELEASES)/9aeb2be8) .venv/test.installed .venv/trainers.installed
 	for packages in $(RELEASES)/*/.venv/lib/*/site-packages; do echo $(CURDIR)/.venv/lib/*/site-packages > $$packages/tests.pth; done
 
 $(RELEASES)/%/python/instep/_native.abi3.so:
