@@ -5,6 +5,7 @@ imports instep, or in a child that never does. So it is outside the package, and
 """
 
 import contextlib
+import ctypes
 import mmap
 import os
 import sys
@@ -40,7 +41,8 @@ def _shared_place() -> mmap.mmap:
         if theirs == launch and _NAME in os.readlink(path):
             with open(path, "r+b") as file:
                 return mmap.mmap(file.fileno(), _PLACE_BYTES)
-    own = os.memfd_create(_NAME, 0)
+    # conda's Python has no `os.memfd_create`, and the native module can't be loaded without the package.
+    own = ctypes.CDLL(None).memfd_create(_NAME.encode(), 0)
     os.ftruncate(own, _PLACE_BYTES)
     os.environ[_VARIABLE] = f"{launch}|/proc/{os.getpid()}/fd/{own}"
     return mmap.mmap(own, _PLACE_BYTES)

@@ -28,6 +28,8 @@ mod tensor;
 mod tensors;
 mod watch;
 
+use std::os::fd::{IntoRawFd, RawFd};
+
 use pyo3::prelude::*;
 
 #[pyfunction]
@@ -65,10 +67,17 @@ fn outlive_notices(worker: i32) {
     instep_worker::outlive_notices(worker);
 }
 
+/// As `os.memfd_create`, which a Python lacks if it was built for an old C library, as conda's are.
+#[pyfunction]
+fn memfd_create(name: &str) -> std::io::Result<RawFd> {
+    Ok(rustix::fs::memfd_create(name, rustix::fs::MemfdFlags::CLOEXEC)?.into_raw_fd())
+}
+
 #[pymodule(gil_used = true)]
 fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add("__version__", env!("CARGO_PKG_VERSION"))?;
     module.add_function(wrap_pyfunction!(outlive_notices, module)?)?;
+    module.add_function(wrap_pyfunction!(memfd_create, module)?)?;
     module.add_function(wrap_pyfunction!(note_changed_state, module)?)?;
     module.add_function(wrap_pyfunction!(note_wrong_program, module)?)?;
     module.add_function(wrap_pyfunction!(note_wrong_apply, module)?)?;

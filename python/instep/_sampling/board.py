@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from .._native import memfd_create
 from .._state.data_orders import MIX_SIZES, DataOrders, Sizes, Stage
 
 _VARIABLE = "INSTEP_DATA_BOARD"
@@ -87,7 +88,7 @@ class Board:
 
     @classmethod
     def create(cls) -> "Board":
-        table, text = os.memfd_create(_NAME), os.memfd_create(_NAME)
+        table, text = memfd_create(_NAME), memfd_create(_NAME)
         os.write(table, np.array((1, 0, 0), _HEADER).tobytes())
         fcntl.fcntl(table, fcntl.F_SETFL, os.O_APPEND)
         return cls(os.getpid(), table, text)
