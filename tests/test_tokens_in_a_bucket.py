@@ -5,8 +5,10 @@ import pickle
 import socket
 
 import numpy as np
+import pyarrow
 import pytest
 import torch
+from pyarrow import parquet
 
 import instep
 from harness import wait_until
@@ -106,6 +108,40 @@ def test_mistakes_are_named_without_the_urls_keys(folder):
     assert "mistyped" not in str(refused.value)
     with pytest.raises(instep.UsageError, match="is wrong"):
         from_tokens("ftp://bucket/*.npy", LENGTH)
+
+
+def swap(first, second):
+    """They keep their size, and get one time, as two files have that were written in one tick of the clock."""
+    contents, status = (first.read_bytes(), second.read_bytes()), first.stat()
+    for path, data in zip((second, first), contents, strict=True):
+        path.write_bytes(data)
+        os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+@pytest.mark.parametrize("where", ["bucket", "disk", "fortran"])
+def test_a_file_that_is_written_again_gives_no_rows(folder, where):
+    paths = folder / "a/0.npy", folder / "a/10.npy"
+    if where == "fortran":
+        for path in paths:
+            np.save(path, np.asfortranarray(rows_of([path])))
+    data = from_tokens("s3://bucket/a/0.npy" if where == "bucket" else paths[0], LENGTH, shuffle=False)
+    assert (data[0] == np.load(paths[0]).ravel()[:LENGTH]).all()
+    swap(*paths)
+    with pytest.raises(instep.UsageError, match=r"0\.npy has been written again"):
+        data[80]
+    swap(*paths)
+    assert (data[80] == np.load(paths[0]).ravel()[80 * LENGTH : 81 * LENGTH]).all()
+
+
+def test_nor_does_a_parquet_file(tmp_path):
+    paths = tmp_path / "0.parquet", tmp_path / "1.parquet"
+    for first, path in zip((0, 100), paths, strict=True):
+        parquet.write_table(pyarrow.table({"n": range(first, first + 100)}), path, row_group_size=50)
+    data = instep.data.from_parquet(paths[0], shuffle=False)
+    assert data[0] == {"n": 0}
+    swap(*paths)
+    with pytest.raises(instep.UsageError, match=r"0\.parquet has (been written again|become shorter)"):
+        data[60]
 
 
 def test_a_file_that_is_cut_short_gives_no_rows(folder):

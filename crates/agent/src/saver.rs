@@ -125,7 +125,7 @@ impl Uploader {
         self.data.spawn(async move {
             let outcome = match store {
                 Ok(it) => {
-                    traffic.with_retries(|| it.store.check(fence, probe)).await.map_err(|error| error.to_string())
+                    traffic.repeat(&it.store, || it.store.check(fence, probe)).await.map_err(|error| error.to_string())
                 }
                 Err(why) => Err(why),
             };
@@ -165,7 +165,7 @@ impl Destination {
         let counted = traffic.clone();
         let store = self.store.metered(move |bytes| counted.add_write(id, Flow::Store, bytes));
         let put = || store.put(object, pieces.iter().map(|piece| (piece.key, piece.bytes.clone())).collect());
-        if let Err(error) = traffic.with_retries(put).await {
+        if let Err(error) = traffic.repeat(&store, put).await {
             let error = Failure::from(error);
             *lock(&self.last_failure) = Some(FailedPut { at: Instant::now(), error: error.clone() });
             return Err(error);

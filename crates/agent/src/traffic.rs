@@ -3,8 +3,8 @@
 use std::sync::{Arc, Mutex};
 
 use instep_protocol::host::WriteId;
-use instep_protocol::transfer::{FailureKind, Flow, Moved, Retries};
-use instep_storage::{Error, Result};
+use instep_protocol::transfer::{FailureKind, Flow, Moved};
+use instep_storage::{Outcome, Store};
 
 use crate::lock;
 
@@ -24,16 +24,14 @@ impl Traffic {
         }
     }
 
-    /// Repeats a request to the store for as long as [`Retries`] says, and counts its SlowDowns.
-    pub async fn with_retries<T, F: Future<Output = Result<T>>>(&self, request: impl Fn() -> F) -> Result<T> {
-        let mut retries = Retries::default();
-        loop {
+    /// As [`Store::repeat`], and counts the SlowDowns.
+    pub async fn repeat<F: Future<Output: Outcome>>(&self, store: &Store, request: impl Fn() -> F) -> F::Output {
+        let counted = async || {
             let outcome = request().await;
-            let Err(Error::Store { cause, .. }) = &outcome else { return outcome };
-            self.add(Flow::SlowDowns, (cause.kind == FailureKind::SlowDown).into());
-            let Some(pause) = retries.pause_after(cause.kind, crate::random()) else { return outcome };
-            tokio::time::sleep(pause).await;
-        }
+            self.add(Flow::SlowDowns, outcome.failure().is_some_and(|it| it.kind == FailureKind::SlowDown).into());
+            outcome
+        };
+        store.repeat(counted).await
     }
 
     pub fn moved(&self) -> Moved {

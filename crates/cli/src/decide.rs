@@ -16,7 +16,6 @@ use tokio::time::{Instant, sleep, timeout_at};
 use crate::coordinate::{self, JobArgs, Purpose};
 use crate::forecasts;
 use crate::operate::{Target, why_no_leader};
-use crate::saved_data::retries::answer_with_retries;
 
 /// A decision lapses unless it is repeated.
 const REPEAT_EVERY: Duration = Duration::from_millis(100);
@@ -167,7 +166,8 @@ fn completed_move(target: &Target, decision: &Decision) -> Option<String> {
 async fn check_kept_steps(target: &Target, decision: &Decision) -> anyhow::Result<()> {
     let DecisionKind::Store(Some(url)) = &decision.kind else { return Ok(()) };
     let Some(record) = target.last_record().filter(|it| it.kept.iter().next().is_some()) else { return Ok(()) };
-    let objects = match answer_with_retries(&instep_storage::Store::open(url)?, StoreRequest::ListObjects).await {
+    let store = instep_storage::Store::open_patiently(url)?;
+    let objects = match store.repeat(|| store.answer(StoreRequest::ListObjects)).await {
         StoreAnswer::Objects(objects) => objects,
         _ => Default::default(),
     };

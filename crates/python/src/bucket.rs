@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use instep_storage::{Error, Inputs};
+use instep_storage::{Error, Input, Inputs};
 use pyo3::exceptions::PyOSError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -34,10 +34,11 @@ impl Bucket {
         self.wait(py, self.inputs.list(prefix))
     }
 
-    fn read<'py>(&self, py: Python<'py>, ranges: Vec<(String, u64, u64)>) -> PyResult<Vec<Bound<'py, PyBytes>>> {
+    /// Each answer has the bytes, and the size and the ETag of their object.
+    fn read(&self, py: Python<'_>, ranges: Vec<(String, u64, u64)>) -> PyResult<Vec<(Py<PyBytes>, u64, String)>> {
         let reads = ranges.into_iter().map(|(key, start, end)| async move { self.inputs.read(&key, start..end).await });
-        let all: Vec<_> = self.wait(py, stream::iter(reads).buffered(PARALLEL_READS).try_collect())?;
-        Ok(all.iter().map(|bytes| PyBytes::new(py, bytes)).collect())
+        let all: Vec<Input> = self.wait(py, stream::iter(reads).buffered(PARALLEL_READS).try_collect())?;
+        Ok(all.into_iter().map(|it| (PyBytes::new(py, &it.bytes).unbind(), it.size, it.tag)).collect())
     }
 }
 

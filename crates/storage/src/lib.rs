@@ -11,12 +11,15 @@ mod files;
 mod ledger;
 mod locked_dir;
 mod record;
+mod retry;
 mod store;
 
 pub use disk::Disk;
 pub use error::{Error, Result};
+pub use files::create_private_dir;
 pub use ledger::{Appended, ChunkReference, EtcdArgs, Ledger, Page, UptimeLease};
-pub use store::{Inputs, NewestRecord, Store};
+pub use retry::Outcome;
+pub use store::{Input, Inputs, NewestRecord, Store};
 
 /// Locks state that every holder leaves whole at each point where it could panic.
 fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {

@@ -5,19 +5,23 @@ import glob
 import itertools
 import os
 import re
+import zlib
 from collections.abc import Iterable, Sequence
 from pathlib import Path, PurePosixPath
-from typing import NamedTuple
+from typing import BinaryIO, NamedTuple
 from urllib.parse import unquote
 
 from .._errors import UsageError
 from .._native import Bucket
 
 File = str | os.PathLike[str]
+Version = tuple[int, str]
+"""A file's size, and a mark that changes with its contents."""
 
 _URL = re.compile(r"(?P<scheme>\w+)://(?P<bucket>[^/?]*)/?(?P<path>[^?]*)(?P<options>.*)", re.DOTALL)
 _MOST_LISTINGS = 4
 """With more URLs of one folder, that folder is listed once, and not once for each."""
+_MARKED_BYTES = 4096
 _buckets: dict[tuple[int, str], Bucket] = {}
 """By process. A forked process shares its parent's connections, and must not use or close them."""
 
@@ -29,6 +33,8 @@ class Found(NamedTuple):
     size: int
     has_any_ending: bool = False
     """Whether a pattern found it that ends in a wildcard, and so takes any kind of file."""
+    version: Version | None = None
+    """That which was opened. Every later read must be of it."""
 
     def __str__(self) -> str:
         """Without the options, which may have keys."""
@@ -99,15 +105,46 @@ def _open(bucket: str) -> Bucket:
     return _buckets[key]
 
 
-def read(ranges: Sequence[tuple[Found, int, int]]) -> list[bytes]:
-    """Each is a file, a start and an end. An answer is short if the file ends earlier."""
-    answers: list[bytes] = []
-    for bucket, group in itertools.groupby(ranges, lambda each: each[0].bucket):
-        cut = [(str(file.path), min(start, file.size), min(end, file.size)) for file, start, end in group]
-        answers += _open(bucket).read(cut) if bucket else itertools.starmap(_read_on_disk, cut)
-    return answers
+def open_all(files: Sequence[Found], size: int) -> list[tuple[Found, bytes]]:
+    """Each file with its version, and its first bytes."""
+    answers: list[tuple[bytes, Version]] = []
+    for bucket, group in itertools.groupby((file for file in files if file.size), lambda file: file.bucket):
+        answers += _read(bucket, [(str(file.path), 0, min(size, file.size)) for file in group])
+    rest = iter(answers)
+    everything = [next(rest) if file.size else (b"", None) for file in files]
+    return [(file._replace(version=version), data) for file, (data, version) in zip(files, everything, strict=True)]
 
 
-def _read_on_disk(path: str, start: int, end: int) -> bytes:
+def read(file: Found, start: int, end: int) -> bytes:
+    """A range of a file that has been opened."""
+    if start == end:
+        return b""
+    ((data, version),) = _read(file.bucket, [(str(file.path), start, end)])
+    check_is_unchanged(file, file.version, version)
+    return data
+
+
+def _read(bucket: str, ranges: list[tuple[str, int, int]]) -> list[tuple[bytes, Version]]:
+    if bucket:
+        return [(data, (size, tag)) for data, size, tag in _open(bucket).read(ranges)]
+    return list(itertools.starmap(_read_on_disk, ranges))
+
+
+def _read_on_disk(path: str, start: int, end: int) -> tuple[bytes, Version]:
     with Path(path).open("rb", buffering=0) as file:
-        return os.pread(file.fileno(), end - start, start)
+        return os.pread(file.fileno(), end - start, start), version_of(file)
+
+
+def version_of(file: BinaryIO) -> Version:
+    """Take it after the read. The first bytes stand in for the inode, which a mounted bucket numbers anew at times."""
+    status, beginning = os.fstat(file.fileno()), os.pread(file.fileno(), _MARKED_BYTES, 0)
+    return status.st_size, f"{status.st_mtime_ns} {zlib.crc32(beginning)}"
+
+
+def check_is_unchanged(name: object, opened: Version | None, now: Version) -> None:
+    if now != opened:
+        change = "become shorter" if opened and now[0] < opened[0] else "been written again"
+        raise UsageError(
+            f"{name} has {change} since this worker opened it\n"
+            "hint: the data must not change during a job. Put the old file back, and give new data new names"
+        )

@@ -9,7 +9,7 @@ from typing import Any
 
 from .._errors import UsageError
 from ._content import content_of, sample_rows
-from ._files import File
+from ._files import File, Version, check_is_unchanged, version_of
 from ._shards import Shards
 
 _LEAST_BLOCK, _MOST_BLOCKS = 64, 1 << 16
@@ -20,7 +20,10 @@ def from_parquet(files: File | Iterable[File], *, columns: Sequence[str] | None 
     """The rows of Parquet files, as dicts. Each row group is a shard, so nothing need be counted."""
     from pyarrow import parquet
 
-    footers = {path: parquet.read_metadata(path) for path in _sorted(files)}
+    footers, versions = {}, {}
+    for path in _sorted(files):
+        with path.open("rb") as file:
+            versions[path], footers[path] = version_of(file), parquet.read_metadata(file)
     for path, footer in footers.items():
         names = footer.schema.to_arrow_schema().names
         if lacking := [each for each in columns or () if each not in names and each.partition(".")[0] not in names]:
@@ -28,17 +31,21 @@ def from_parquet(files: File | Iterable[File], *, columns: Sequence[str] | None 
     groups = [(path, group) for path, footer in footers.items() for group in range(footer.num_row_groups)]
     lengths = [footers[path].row_group(group).num_rows for path, group in groups]
     sizes = [footers[path].row_group(group).total_byte_size for path, group in groups]
-    return Shards(lengths, partial(_read_parquet, groups, columns), _content=content_of(sizes), **options)
+    read = partial(_read_parquet, groups, versions, columns)
+    return Shards(lengths, read, _content=content_of(sizes), **options)
 
 
 def _read_parquet(
-    groups: list[tuple[Path, int]], columns: Sequence[str] | None, shard: int, start: int
+    groups: list[tuple[Path, int]], versions: dict[Path, Version], columns: Sequence[str] | None, shard: int, start: int
 ) -> Iterator[Any]:
     from pyarrow import parquet
 
     path, group = groups[shard]
-    with parquet.ParquetFile(path) as file:
-        rows = file.read_row_group(group, columns).slice(start)
+    with path.open("rb") as file:
+        try:
+            rows = parquet.ParquetFile(file).read_row_group(group, columns).slice(start)
+        finally:
+            check_is_unchanged(path, versions[path], version_of(file))
     return itertools.chain.from_iterable(batch.to_pylist() for batch in rows.to_batches(_LEAST_BLOCK))
 
 

@@ -14,7 +14,7 @@ from .._arrays.tensors import Array
 from .._errors import UsageError, whole_number
 from .._native import note_wrong_arguments
 from ._content import content_of
-from ._files import File, Found, find, read
+from ._files import File, Found, check_is_unchanged, find, open_all, read, version_of
 from ._shards import Shards
 from ._sources import blocks_of
 
@@ -33,7 +33,8 @@ class _Tokens(NamedTuple):
     dtype: np.dtype[Any]
     offset: int
     total: int
-    is_in_fortran_order: bool = False
+    fortran_shape: tuple[int, ...] | None = None
+    """The array's shape, if it is in Fortran order."""
 
 
 def from_tokens(
@@ -65,8 +66,7 @@ def from_tokens(
 
 def _beginnings(files: list[Found], size: int) -> Iterator[tuple[Found, bytes]]:
     for first in range(0, len(files), _FILES_AT_ONCE):
-        some = files[first : first + _FILES_AT_ONCE]
-        yield from zip(some, read([(file, 0, size) for file in some]), strict=True)
+        yield from open_all(files[first : first + _FILES_AT_ONCE], size)
 
 
 def _ending_of(file: Found) -> str:
@@ -109,7 +109,7 @@ def _open_array(file: Found, beginning: bytes) -> _Tokens:
         shape, is_in_fortran_order, dtype = read_header(header)
     except ValueError as error:
         raise UsageError(f"{file} has a damaged header: {error}\nhint: copy the file again") from None
-    tokens = _Tokens(file, dtype, header.tell(), math.prod(shape), is_in_fortran_order)
+    tokens = _Tokens(file, dtype, header.tell(), math.prod(shape), shape if is_in_fortran_order else None)
     if dtype.hasobject:
         raise UsageError(f"{file} has Python objects, and not tokens\nhint: join its rows into one array of integers")
     if _end_of(tokens) > file.size:
@@ -134,20 +134,21 @@ def _flaw_of(tokens: _Tokens, beginning: bytes) -> str | None:
 
 def _first_row(tokens: _Tokens, beginning: bytes, length: int) -> Array:
     count = min(length, tokens.total)
-    if tokens.is_in_fortran_order or tokens.offset + count * tokens.dtype.itemsize > len(beginning):
+    if tokens.fortran_shape or tokens.offset + count * tokens.dtype.itemsize > len(beginning):
         return _read(tokens, 0, count)
     return np.frombuffer(beginning, tokens.dtype, count, tokens.offset)
 
 
 def _read(tokens: _Tokens, start: int, end: int) -> Array:
-    if tokens.is_in_fortran_order:
-        # Reshaping it would copy all of it.
-        return np.asarray(np.asarray(np.load(str(tokens.file.path), mmap_mode="r")).flat[start:end])
+    if tokens.fortran_shape:
+        with open(tokens.file.path, "rb") as file:
+            shape = tokens.fortran_shape
+            # Reshaping it would copy all of it.
+            row = np.asarray(np.memmap(file, tokens.dtype, "r", tokens.offset, shape, "F")).flat[start:end]
+            check_is_unchanged(tokens.file, tokens.file.version, version_of(file))
+        return np.asarray(row)
     size = tokens.dtype.itemsize
-    (data,) = read([(tokens.file, tokens.offset + start * size, tokens.offset + end * size)])
-    if len(data) < (end - start) * size:
-        raise UsageError(f"{tokens.file} has become shorter\nhint: the data must not change during a job")
-    return np.frombuffer(data, tokens.dtype)
+    return np.frombuffer(read(tokens.file, tokens.offset + start * size, tokens.offset + end * size), tokens.dtype)
 
 
 def _read_block(

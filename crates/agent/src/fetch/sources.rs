@@ -179,7 +179,7 @@ impl Request<'_> {
                     traffic.add(Flow::StoreRead, bytes);
                     traffic.add(Flow::Fetch, if is_counted { bytes } else { 0 });
                 });
-                match self.fetcher.traffic.with_retries(|| store.get(self.location)).await {
+                match self.fetcher.traffic.repeat(&store, || store.get(self.location)).await {
                     Ok(bytes) => bytes.map_or(Reply::Absent, Reply::Found),
                     Err(Error::Corrupt { .. }) => Reply::Damaged,
                     Err(error) => Reply::Failed(error.into()),

@@ -14,11 +14,8 @@ use instep_protocol::commit::{CommitRecord, store_name};
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::fork::Home;
 use instep_protocol::piece::{Location, ObjectName};
-use instep_protocol::transfer::{Failure, Retries};
 use instep_storage::{Disk, Store};
 use tokio::task::spawn_blocking;
-
-use crate::saved_data::retries::{answer_with_retries, pause, read_with_retries};
 
 /// This file is in a directory from before a fork's first slice until after its commit record.
 const MARK: &str = "unfinished-fork";
@@ -57,7 +54,7 @@ impl Place {
             Self::Dir(dir) => Ok(Disk::open_unverified(&dir.join("pieces"))?.record()),
             Self::Store(store, name) => match ask(store, name, StoreRequest::ListRecords).await? {
                 StoreAnswer::Records(numbers) if !numbers.is_empty() => {
-                    Ok(Some(read_with_retries(|| store.newest_record()).await?.ok_or_else(|| self.refusal())?.record))
+                    Ok(Some(store.repeat(|| store.newest_record()).await?.ok_or_else(|| self.refusal())?.record))
                 }
                 _ => Ok(None),
             },
@@ -69,7 +66,7 @@ impl Place {
         match self {
             Self::Dir(dir) if !dir.join(MARK).exists() => {}
             Self::Dir(dir) => fs::remove_file(dir.join(MARK)).and_then(|()| File::open(dir)?.sync_all())?,
-            Self::Store(store, _) => with_retries(|| store.end_fork()).await?,
+            Self::Store(store, _) => store.repeat(|| store.end_fork()).await?,
         }
         Ok(())
     }
@@ -109,7 +106,7 @@ impl Destination {
                 (Sink::Disk(Arc::new(disk)), job)
             }
             Place::Store(store, name) => {
-                let is_begun = with_retries(|| store.has_unfinished_fork()).await?;
+                let is_begun = store.repeat(|| store.has_unfinished_fork()).await?;
                 // A run that has met the unfinished fork may have had this folder as its `--dir` too.
                 ensure!(is_begun || !store.folder().is_some_and(is_used_as_dir), place.refusal());
                 let request = if is_begun { StoreRequest::ListObjects } else { StoreRequest::Prepare };
@@ -118,7 +115,7 @@ impl Destination {
                     _ => BTreeMap::new(),
                 };
                 ensure!(objects.keys().all(|object| object.id == snapshot), place.refusal());
-                with_retries(|| store.begin_fork()).await?;
+                store.repeat(|| store.begin_fork()).await?;
                 let job = objects.keys().next().map(|object| object.owner.job);
                 (Sink::Store { store: store.clone(), name: name.clone(), objects }, job)
             }
@@ -148,11 +145,10 @@ impl Destination {
                 let disk = disk.clone();
                 spawn_blocking(move || disk.write(&[(slice.key, &bytes)])).await?.map_err(io::Error::other)
             }
-            Sink::Store { store, .. } => {
-                with_retries(|| store.put_and_find(slice.object, vec![(slice.key, bytes.clone())]))
-                    .await
-                    .map_err(io::Error::other)
-            }
+            Sink::Store { store, .. } => store
+                .repeat(|| store.put_and_find(slice.object, vec![(slice.key, bytes.clone())]))
+                .await
+                .map_err(io::Error::other),
         }
     }
 
@@ -179,19 +175,9 @@ fn is_used_as_dir(folder: &Path) -> bool {
 }
 
 async fn ask(store: &Store, name: &str, request: StoreRequest) -> anyhow::Result<StoreAnswer> {
-    match answer_with_retries(store, request).await {
+    match store.repeat(|| store.answer(request.clone())).await {
         StoreAnswer::Unsuitable(why) => bail!(why),
         StoreAnswer::Failed(failure) => bail!("the store {name} fails: {failure}"),
         answer => Ok(answer),
-    }
-}
-
-async fn with_retries<T, F: Future<Output = instep_storage::Result<T>>>(request: impl Fn() -> F) -> Result<T, Failure> {
-    let mut retries = Retries::default();
-    loop {
-        match request().await {
-            Ok(answer) => return Ok(answer),
-            Err(error) => pause(&mut retries, error.into()).await?,
-        }
     }
 }

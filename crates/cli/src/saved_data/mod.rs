@@ -2,7 +2,6 @@
 
 mod hold;
 mod older;
-pub mod retries;
 pub mod transfer;
 
 use std::cmp::Reverse;
@@ -28,7 +27,6 @@ use tokio::time::{Instant, sleep};
 
 use self::hold::{Hold, Route};
 pub use self::older::Unrecorded;
-use self::retries::read_with_retries;
 
 /// How long a leader is waited for while only standbys answer.
 const ELECTION: Duration = Duration::from_secs(60);
@@ -275,7 +273,7 @@ async fn look_at(dirs: &[PathBuf], store: Option<Store>, is_thorough: bool) -> a
     let mut records: Vec<Arc<CommitRecord>> =
         disks.iter().flat_map(|disk| [disk.record(), disk.older_record()]).flatten().collect();
     if let Some(store) = &store
-        && let Some(found) = read_with_retries(|| store.newest_record()).await?
+        && let Some(found) = store.repeat(|| store.newest_record()).await?
     {
         if found.is_followed_by_damage {
             warnings.push("the store's newest commit record is damaged, so an earlier one is used".into());

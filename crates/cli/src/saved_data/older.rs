@@ -12,9 +12,6 @@ use instep_protocol::{Step, older_states};
 use instep_storage::Store;
 
 use super::Found;
-use super::retries::{answer_with_retries, read_with_retries};
-
-const LISTING_TRIES: u32 = 5;
 
 impl Found {
     /// Every snapshot, kept step and reserve on the job's history that the disks or the store name, newest first.
@@ -40,7 +37,7 @@ async fn older_records(store: &Store) -> anyhow::Result<Vec<Arc<CommitRecord>>> 
     let StoreAnswer::Records(listed) = ask(store, StoreRequest::ListRecords).await? else { return Ok(Vec::new()) };
     let mut records = Vec::new();
     for sequence in older_states::records_to_read(&listed) {
-        match answer_with_retries(store, StoreRequest::GetRecord(sequence)).await {
+        match store.repeat(|| store.answer(StoreRequest::GetRecord(sequence))).await {
             StoreAnswer::Record(record) => records.push(record),
             StoreAnswer::Failed(why) => eprintln!("warning: commit record {sequence} can't be read: {why}"),
             _ => {}
@@ -74,7 +71,7 @@ pub async fn unrecorded(store: &Store, newest: &CommitRecord) -> anyhow::Result<
     let committed = ours.filter_map(Segment::committed_before).max().filter(is_later);
     if let Some(step) = committed {
         // A running job has gone on since `newest` was read.
-        let found = read_with_retries(|| store.newest_record()).await?;
+        let found = store.repeat(|| store.newest_record()).await?;
         let is_recorded = found.is_some_and(|found| found.record.step >= step);
         return Ok((!is_recorded).then_some(Unrecorded::Committed(step)));
     }
@@ -82,14 +79,7 @@ pub async fn unrecorded(store: &Store, newest: &CommitRecord) -> anyhow::Result<
 }
 
 async fn ask(store: &Store, request: StoreRequest) -> anyhow::Result<StoreAnswer> {
-    let mut answer = store.answer(request.clone()).await;
-    for _ in 1..LISTING_TRIES {
-        if matches!(answer, StoreAnswer::Failed(_)) {
-            tokio::time::sleep(super::ASK_EVERY).await;
-            answer = store.answer(request.clone()).await;
-        }
-    }
-    match answer {
+    match store.repeat(|| store.answer(request.clone())).await {
         StoreAnswer::Failed(why) => bail!("the store can't be listed: {why}"),
         answer => Ok(answer),
     }

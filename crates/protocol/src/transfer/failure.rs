@@ -22,6 +22,8 @@ pub enum FailureKind {
     Other,
     /// A commit record was saved in another format. It is not damaged, and no retry will read it.
     OtherVersion,
+    /// The server can't be reached, or answers that it has failed.
+    Outage,
 }
 
 /// A failed request or write. It may have taken effect all the same, and may still do so.

@@ -36,7 +36,7 @@ impl Retries {
                 self.slow_downs += 1;
                 backoff(self.slow_downs, random)
             }
-            FailureKind::Other => {
+            FailureKind::Other | FailureKind::Outage => {
                 self.errors += 1;
                 *QUICK_RETRIES.get(self.errors - 1)?
             }

@@ -28,7 +28,10 @@ pub fn classify(error: AnyError) -> Failure {
             Failure::new(FailureKind::NoStore, error.to_string())
         }
         Ok(error) => Failure::from(*error),
-        Err(error) => Failure::new(bucket::kind_of(&error.to_string()), error.to_string()),
+        Err(error) => match bucket::kind_of(&error.to_string()) {
+            FailureKind::Other if bucket::is_outage(&*error) => Failure::new(FailureKind::Outage, error.to_string()),
+            kind => Failure::new(kind, error.to_string()),
+        },
     }
 }
 

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
-use instep_protocol::transfer::{FailureKind, Retries};
+use instep_protocol::transfer::FailureKind;
 use md5::{Digest, Md5};
+use object_store::client::{HttpError, HttpErrorKind};
 use object_store::list::{PaginatedListOptions, PaginatedListResult};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, ObjectMeta, PutMode, PutPayload, PutResult};
@@ -17,7 +18,7 @@ use url::Url;
 
 use super::backend::{Answer, AnyError, Created, Listed, Unsuitable, classify, cut_short};
 use super::cloud::{Client, Settings, Signing};
-use crate::files;
+use crate::retry::Retry;
 
 /// Keys that are refused are fetched again at most this often.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(1);
@@ -193,15 +194,8 @@ impl Bucket {
 
     /// Repeats a page that fails. Among a hundred, some always do, so beginning again with the first would never end.
     async fn list_later_page(&self, prefix: &str, token: &str) -> Answer<PaginatedListResult> {
-        let mut retries = Retries::default();
-        loop {
-            let failure = match self.list_page(prefix, Some(token)).await {
-                Ok(page) => return Ok(page),
-                Err(error) => classify(error),
-            };
-            let Some(pause) = retries.pause_after(failure.kind, files::random()) else { return Err(failure.into()) };
-            tokio::time::sleep(pause).await;
-        }
+        let page = async || self.list_page(prefix, Some(token)).await.map_err(classify);
+        Ok(Retry::Briefly.repeat(prefix, page).await?)
     }
 
     pub async fn delete(&self, folder: &str, names: Vec<String>) -> Answer<()> {
@@ -260,6 +254,18 @@ pub fn kind_of(error: &str) -> FailureKind {
     } else {
         FailureKind::Other
     }
+}
+
+/// Whether the server could not be reached, or has failed. A want of keys or a wrong certificate won't pass by itself.
+pub fn is_outage(error: &(dyn std::error::Error + 'static)) -> bool {
+    const FAILED: [&str; 5] = ["408", "500", "502", "503", "504"];
+    const PERMANENT: [&str; 2] = ["token request", "certificate"];
+    let causes = || std::iter::successors(Some(error), |it| it.source());
+    let text = String::from_iter(causes().map(ToString::to_string));
+    let is_unreached =
+        causes().filter_map(|it| it.downcast_ref()).any(|it: &HttpError| it.kind() != HttpErrorKind::Unknown);
+    let has_failed = FAILED.iter().any(|status| text.contains(&format!("status code: {status}")));
+    (is_unreached || has_failed) && !PERMANENT.iter().any(|sign| text.contains(sign))
 }
 
 /// Whether the server answered with one of these error codes. The client has them only as text.

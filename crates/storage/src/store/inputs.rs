@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use instep_protocol::commit::store_name;
-use instep_protocol::transfer::{Failure, FailureKind, Retries};
+use instep_protocol::transfer::{Failure, FailureKind};
 use object_store::GetOptions;
 use object_store::list::PaginatedListOptions;
 use object_store::path::Path;
@@ -14,11 +14,19 @@ use object_store::path::Path;
 use super::backend::{Answer, classify};
 use super::bucket::Bucket;
 use super::cloud::Client;
-use super::{Address, STALL_REPEATS, wrong_url};
-use crate::{Error, Result, files};
+use super::{Address, wrong_url};
+use crate::retry::Retry;
+use crate::{Error, Result};
 
-/// A request that has taken this long is sent again, with twice the time.
-const FIRST_PATIENCE: Duration = Duration::from_secs(5);
+/// The time that a request gets at first, and at most. Each try has twice that of the last.
+const PATIENCE: (Duration, Duration) = (Duration::from_secs(5), Duration::from_secs(40));
+
+/// A range of an object, with the size and the ETag that the whole object had at that moment.
+pub struct Input {
+    pub bytes: Bytes,
+    pub size: u64,
+    pub tag: String,
+}
 
 pub struct Inputs {
     name: String,
@@ -50,34 +58,29 @@ impl Inputs {
         }
     }
 
-    /// The answer is short if the object ends within the range.
-    pub async fn read(&self, key: &str, range: Range<u64>) -> Result<Bytes> {
-        if range.is_empty() {
-            return Ok(Bytes::new());
-        }
+    /// The answer is short if the object ends within the range, which must not be empty.
+    pub async fn read(&self, key: &str, range: Range<u64>) -> Result<Input> {
         let path = &Path::parse(key).map_err(|error| Error::Config(error.to_string()))?;
         let options = &GetOptions::new().with_range(Some(range));
-        let get =
-            |client: Arc<Client>| async move { client.objects().get_opts(path, options.clone()).await?.bytes().await };
+        let get = |client: Arc<Client>| async move {
+            let answer = client.objects().get_opts(path, options.clone()).await?;
+            let (size, tag) = (answer.meta.size, answer.meta.e_tag.clone().unwrap_or_default());
+            Ok(Input { bytes: answer.bytes().await?, size, tag })
+        };
         self.repeat(|| self.bucket.call(get)).await
     }
 
     async fn repeat<T, F: Future<Output = Answer<T>>>(&self, request: impl Fn() -> F) -> Result<T> {
-        let (mut retries, mut stalls) = (Retries::default(), 0);
-        let cause = loop {
-            let patience = FIRST_PATIENCE * (1 << stalls);
-            let failure = match tokio::time::timeout(patience, request()).await {
-                Ok(Ok(answer)) => return Ok(answer),
-                Ok(Err(error)) => classify(error),
-                Err(_) if stalls < STALL_REPEATS => {
-                    stalls += 1;
-                    continue;
-                }
-                Err(_) => Failure::new(FailureKind::Stalled, format!("it gave no answer in {} s", patience.as_secs())),
-            };
-            let Some(pause) = retries.pause_after(failure.kind, files::random()) else { break failure };
-            tokio::time::sleep(pause).await;
+        let mut next_patience = PATIENCE.0;
+        let timed = || {
+            let (patience, request) = (next_patience, request());
+            next_patience = (2 * patience).min(PATIENCE.1);
+            async move {
+                let stalled = |_| Failure::new(FailureKind::Stalled, format!("no answer in {} s", patience.as_secs()));
+                tokio::time::timeout(patience, request).await.map_err(stalled)?.map_err(classify)
+            }
         };
-        Err(Error::Store { url: self.name.clone(), cause })
+        let outcome = Retry::ThroughOutages.repeat(&self.name, timed).await;
+        outcome.map_err(|cause| Error::Store { url: self.name.clone(), cause })
     }
 }

@@ -28,10 +28,10 @@ use backend::{Answer, AnyError, Backend, classify, cut_short};
 use bucket::Bucket;
 use bytes::Bytes;
 use directory::Directory;
-pub use inputs::Inputs;
+pub use inputs::{Input, Inputs};
 use instep_protocol::commit::store_name;
 use instep_protocol::piece::{Location, ObjectName, PIECE_HEADER_BYTES, PieceKey, PieceKind};
-use instep_protocol::transfer::{Failure, FailureKind, Kind};
+use instep_protocol::transfer::{FailureKind, Kind};
 use progress::Meter;
 pub use records::NewestRecord;
 use requests::Requests;
@@ -39,6 +39,7 @@ use tokio::sync::{Mutex, Semaphore};
 use url::Url;
 
 use crate::record;
+use crate::retry::{Outcome, Retry};
 use crate::{Error, Result, files, unblock};
 
 /// Hashing more than this on a thread of the runtime would delay its other tasks by over 0.1 ms.
@@ -47,8 +48,6 @@ const INLINE_HASH: usize = 1 << 20;
 const UNHEDGED_SLICE: usize = 256 << 10;
 /// Each object is held in memory while it is checked. The leader's verification of the store asks for this many.
 const PARALLEL_WHOLE_READS: usize = 32;
-/// The last try then has 80 s.
-const STALL_REPEATS: u32 = 3;
 
 #[derive(Clone)]
 pub struct Store(Arc<Inner>, Option<Meter>);
@@ -56,8 +55,7 @@ pub struct Store(Arc<Inner>, Option<Meter>);
 struct Inner {
     url: String,
     backend: Backend,
-    /// How often a request that has stalled is sent again, each time with twice the patience.
-    stall_repeats: u32,
+    retry: Retry,
     requests: Requests,
     whole_reads: Semaphore,
     /// The stores that objects have been copied from, by URL.
@@ -109,21 +107,21 @@ impl Store {
     /// It sends no request and creates nothing. A host that lacks the share must not make a directory of its own in its
     /// place, since commits would then be called stored.
     pub fn open(url: &str) -> Result<Self> {
-        Self::open_with(url, |url| Bucket::new(url)?.with_client(), 0)
+        Self::open_with(url, |url| Bucket::new(url)?.with_client(), Retry::Briefly)
     }
 
-    /// As [`Self::open`], for a command whose work no leader would order again. It waits for a store that is only slow.
+    /// As [`Self::open`], for a command whose work no leader would order again. Its [`Self::repeat`] outlasts an outage.
     pub fn open_patiently(url: &str) -> Result<Self> {
-        Self::open_with(url, |url| Bucket::new(url)?.with_client(), STALL_REPEATS)
+        Self::open_with(url, |url| Bucket::new(url)?.with_client(), Retry::ThroughOutages)
     }
 
     /// As [`Self::open`], but it reads no file, so it fails only for what can't change. A file of keys or of certificates is
     /// read by the first request, and by every later one until that has succeeded.
     pub fn open_lazily(url: &str) -> Result<Self> {
-        Self::open_with(url, Bucket::new, 0)
+        Self::open_with(url, Bucket::new, Retry::Briefly)
     }
 
-    fn open_with(url: &str, bucket: fn(&Url) -> Answer<Bucket>, stall_repeats: u32) -> Result<Self> {
+    fn open_with(url: &str, bucket: fn(&Url) -> Answer<Bucket>, retry: Retry) -> Result<Self> {
         let backend = match Address::parse(url)? {
             Address::Directory(directory) => Backend::Directory(directory),
             Address::Bucket(parsed) => Backend::Bucket(bucket(&parsed).map_err(|it| wrong_url(url, it))?),
@@ -131,13 +129,18 @@ impl Store {
         let inner = Inner {
             url: store_name(url),
             backend,
-            stall_repeats,
+            retry,
             requests: Requests::new(),
             whole_reads: Semaphore::new(PARALLEL_WHOLE_READS),
             sources: Mutex::default(),
             job: Default::default(),
         };
         Ok(Self(Arc::new(inner), None))
+    }
+
+    /// Repeats a request to this store while it fails, for as long as suits the way in which the store was opened.
+    pub async fn repeat<F: Future<Output: Outcome>>(&self, request: impl FnMut() -> F) -> F::Output {
+        self.0.retry.repeat(&self.0.url, request).await
     }
 
     /// Fails if `url` can't be that of a store. It needs no credentials, and doesn't touch the store.
@@ -208,16 +211,7 @@ impl Store {
 
     /// Every call to the backend goes through here. `copy` may be called several times at once.
     async fn send<T, F: Future<Output = Answer<T>>>(&self, kind: Kind, copy: impl Fn() -> F) -> Answer<T> {
-        let has_stalled =
-            |error: &AnyError| error.downcast_ref().is_some_and(|it: &Failure| it.kind == FailureKind::Stalled);
-        // A listing has a minute from the start. It is a command's first request, and so shows that a store is down.
-        let mut repeats = if kind == Kind::Listing { 0 } else { self.0.stall_repeats };
-        loop {
-            match self.0.requests.send(kind, self.1.clone(), &copy).await {
-                Err(error) if repeats > 0 && has_stalled(&error) => repeats -= 1,
-                answer => return answer,
-            }
-        }
+        self.0.requests.send(kind, self.1.clone(), copy).await
     }
 
     fn unavailable(&self, cause: AnyError) -> Error {

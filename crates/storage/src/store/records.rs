@@ -7,13 +7,14 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use instep_protocol::commit::{CommitRecord, RecordId};
 use instep_protocol::coordinator::{StoreAnswer, StoreRequest};
 use instep_protocol::piece::ObjectName;
-use instep_protocol::transfer::{Failure, FailureKind, Kind, Retries};
+use instep_protocol::transfer::{Failure, FailureKind, Kind};
 
 use super::backend::{Answer, Created, Unsuitable, classify};
 use super::name::{self, CONDITIONAL_PUT_CHECK, DATA, RECORDS};
 use super::{Store, compute, object, object_path};
 use crate::envelope::{self, Contents};
-use crate::{Error, Result, files, lock, unblock};
+use crate::retry::Retry;
+use crate::{Error, Result, lock, unblock};
 
 /// A running job may delete its newest record between our listing and our read.
 const NEWEST_RECORD_TRIES: usize = 8;
@@ -185,15 +186,9 @@ impl Store {
 
     /// Repeats a lookup that fails. Among a thousand, some always do, so repeating all of them together would never end.
     pub(super) async fn size_of(&self, object: &ObjectName) -> Answer<Option<u64>> {
-        let (path, mut retries) = (object_path(object), Retries::default());
-        loop {
-            let failure = match self.send(Kind::get(0), || self.0.backend.size(&path)).await {
-                Ok(size) => return Ok(size),
-                Err(error) => classify(error),
-            };
-            let Some(pause) = retries.pause_after(failure.kind, files::random()) else { return Err(failure.into()) };
-            tokio::time::sleep(pause).await;
-        }
+        let path = &object_path(object);
+        let size = async || self.send(Kind::get(0), || self.0.backend.size(path)).await.map_err(classify);
+        Ok(Retry::Briefly.repeat(path, size).await?)
     }
 
     async fn read_object(&self, object: ObjectName) -> Answer<StoreAnswer> {

@@ -152,7 +152,7 @@ pub fn store_holdup(cx: &Context, is_picked: impl Fn(&str) -> bool) -> Option<St
     let advice = match delay.failure {
         _ if is_any_transfer_moving(cx) => writes(cx),
         None | Some(FailureKind::SlowDown | FailureKind::Full) => String::new(),
-        Some(FailureKind::Stalled | FailureKind::Other | FailureKind::OtherVersion) => {
+        Some(FailureKind::Stalled | FailureKind::Outage | FailureKind::Other | FailureKind::OtherVersion) => {
             ". If it is gone for good, `instep store` with another URL or --none says how to leave it".into()
         }
         Some(FailureKind::NoStore) => format!(". {IF_STORE_IS_GONE}"),

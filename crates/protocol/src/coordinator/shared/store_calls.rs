@@ -26,7 +26,11 @@ const LONGEST_SLOW_DOWN: Duration = ms(60_000);
 fn longest_failure(kind: FailureKind) -> Duration {
     match kind {
         FailureKind::NoStore => SLOW,
-        FailureKind::Stalled | FailureKind::Other | FailureKind::OtherVersion | FailureKind::Full => STALL,
+        FailureKind::Stalled
+        | FailureKind::Outage
+        | FailureKind::Other
+        | FailureKind::OtherVersion
+        | FailureKind::Full => STALL,
         FailureKind::SlowDown => LONGEST_SLOW_DOWN,
     }
 }
