@@ -17,6 +17,18 @@ The leader counts the time in which every member waits for results. Once that ha
 at most, and reports its best rate. `coordinator/membership/thin_lines.rs` has the table by which a host is removed, at a step boundary. The host itself then keeps its workers out, and tests
 its line every 2 s, so a new leader changes nothing. It comes back at once if the job falls below `--min-workers`. A host that can't be spared, or any under `--patience`, is only named.
 
+## When no step ends
+The first design needed three agreed steps. But each loss aborts the exchange, so once that outlasts the gap between preemptions, no step is agreed ([6602](bugs/6602-thin-line-and-preemptions-stop-the-job.md)).
+A step is *overdue* once its attempts together have waited for 5 s, and for three times the last all-reduce. Three, since a loss late in an exchange costs about two and a half, and full lines under churn should not be surveyed at each loss.
+An overdue step is surveyed while it waits, and is judged by its longest attempt, which is a lower bound. Surveys repeat, and their pause doubles once every host has had its turn. A wait on a link that is known to have failed doesn't count.
+
+| option | what became of it |
+| --- | --- |
+| **Remove the host as soon as the survey ends** | Built. The verdict says that the step has already taken longer than one without that host would. |
+| Remove it with the next loss, which aborts the attempt anyway | Not built. It saves at most one quick exchange, and waits for up to a whole gap. |
+| Admit learners whenever an attempt is aborted | Not built. Survivors carry their gradients, but a joiner must compute its own, so each retry would be longer and less likely to end. They are admitted once the job falls below `--min-workers`, as before. |
+| Judge stragglers in mid-step too | Not built. Survivors keep their work at a loss, unless a fixed global batch is not additive, and a member that is far slower is removed as late. |
+
 ## Wrong guesses
 - **The time from the last submission to the last vote is not the wait for the network.** It was 2 ms in steps that took 3 s, in which workers waited for a result before they went on.
 - **A step's bytes at the line's rate explain less than we thought.** A quarter of the wait was too much to ask: partials of integers and of 16-bit floats are twice as wide, and a small round has few owners. It is an eighth.

@@ -39,6 +39,42 @@ fn a_host_with_a_thin_line_is_named_and_stays_out_until_the_line_has_healed() {
     });
 }
 
+/// Every few seconds another of these hosts is lost and replaced, until `is_done`. Returns whether that came true.
+fn preempt_until(job: &mut Script, hosts: std::ops::Range<usize>, is_done: impl Fn(&mut Script) -> bool) -> bool {
+    hosts.into_iter().any(|host| {
+        job.run_for(secs(3));
+        job.kill_host(host);
+        job.run_for(secs(1));
+        job.start_host(host);
+        is_done(job)
+    })
+}
+
+#[test]
+fn a_thin_line_is_removed_although_preemptions_let_no_step_end() {
+    fleet(12).play(|job| {
+        job.run_steps(5);
+        job.throttle_host(0, THIN / 32);
+        assert!(preempt_until(job, 1..6, |job| is_kept_out(job, 0)), "it is still a member");
+        job.run_steps(10);
+    });
+}
+
+#[test]
+fn status_gives_both_rates_when_all_lines_are_too_thin_for_the_gaps_between_preemptions() {
+    fleet(12).play(|job| {
+        job.run_steps(5);
+        let faults = Vec::from_iter((0..12).map(|host| job.throttle_host(host, THIN / 8)));
+        let is_warned =
+            |job: &mut Script| job.status().warnings.iter().any(|it| it.contains("exchanges, one in about"));
+        assert!(preempt_until(job, 1..6, is_warned), "{:?}", job.status().warnings);
+        assert!(!job.has_logged("so a step went on"));
+        faults.into_iter().for_each(|fault| job.end(fault));
+        job.run_steps(3);
+        assert!(!is_warned(job));
+    });
+}
+
 #[test]
 fn it_stays_out_under_a_new_leader_but_comes_back_when_the_job_needs_it() {
     Setup { coordinators: 2, min_workers: 4, ..fleet(5) }.play(|job| {

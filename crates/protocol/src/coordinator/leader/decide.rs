@@ -92,6 +92,11 @@ impl Leader {
             }
             return Some(Body::Propose(proposal));
         }
+        if self.exchange(cx).is_some()
+            && let Some(proposal) = self.thin_lines.remove_thin(cx, &mut self.detector)
+        {
+            return Some(Body::Propose(proposal));
+        }
         let (idle, unanswering) = (cx.since(self.timing.last_agreed), self.snapshots.unanswering_workers(cx));
         if let Some(proposal) = remove_unanswering(cx, self.census, idle, unanswering) {
             return Some(Body::Propose(proposal));

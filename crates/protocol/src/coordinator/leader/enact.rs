@@ -95,8 +95,8 @@ impl Leader {
             self.durability.next_attempt(cx);
             self.catalogue.next_attempt();
             self.detector.next_attempt(cx.now);
-            self.thin_lines.next_attempt(cx.now);
             let is_first_attempt = matches!(entry.body, Body::Agree { .. });
+            self.thin_lines.next_attempt(cx.now, is_first_attempt);
             self.retry_policy.next_attempt(cx, &mut self.detector, is_first_attempt);
             (self.mismatch_check, self.census) = Default::default();
             self.blocked_since = None;

@@ -20,7 +20,7 @@ use super::integrity::result_hash::ResultHashes;
 use super::membership::admission::Admission;
 use super::membership::failure_detector::FailureDetector;
 use super::membership::joining::Joining;
-use super::membership::thin_lines::ThinLines;
+use super::membership::thin_lines::{Exchange, ThinLines};
 use super::operator::decisions;
 use super::operator::view::LeaderView;
 use super::shared::lateness::lateness;
@@ -132,6 +132,7 @@ impl Leader {
             durability: &self.durability,
             culprits: &self.culprits,
             timing: &self.timing,
+            thin_lines: &self.thin_lines,
         }
     }
 
@@ -261,11 +262,16 @@ impl Leader {
         }
     }
 
+    fn exchange(&self, cx: &Context) -> Option<Exchange> {
+        let negotiation = self.negotiation.as_ref().filter(|it| !it.is_voted() && !self.retry_policy.is_broken())?;
+        let do_all_wait = self.census.waiting == cx.job.membership.len();
+        do_all_wait.then(|| Exchange { opened: negotiation.opened(), bytes: negotiation.bytes() })
+    }
+
     pub fn handle_tick(&mut self, cx: &mut Context) {
         self.evaluations.handle_tick(cx);
         self.census = self.take_census(cx);
-        let lacks_results = self.negotiation.as_ref().is_some_and(|it| !it.is_voted());
-        self.thin_lines.handle_tick(cx.now, lacks_results && self.census.waiting == cx.job.membership.len());
+        self.thin_lines.handle_tick(cx, self.exchange(cx));
         if let Some(negotiation) = &mut self.negotiation {
             negotiation.advance(cx, &self.catalogue);
             let is_blocked = self.census.waiting > 0 && !negotiation.is_sealed();

@@ -2,7 +2,8 @@
 //!
 //! In an all-reduce every host waits for every other, so the waits don't say whose fault they are. When they have become
 //! costly, a *survey* asks hosts to time their own lines. A wide fleet is sampled: the hosts around those that have had their
-//! results last, and others in turn. A host is then removed at a step boundary if all of these hold:
+//! results last, and others in turn. Neither needs a step to end, since none may while preemptions come faster than an
+//! exchange: a step that is *overdue* is surveyed, and given up, at once. A host is removed if all of these hold:
 //!
 //! | condition | what it rules out |
 //! | --- | --- |
@@ -16,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use super::failure_detector::{FailureDetector, whole};
-use super::stragglers::{Habit, lags};
+use super::stragglers::{Habit, LEAST_LAG, lags};
 use super::verdict::Verdict;
 use crate::clock::ms;
 use crate::coordinator::Context;
@@ -40,6 +41,11 @@ const PAUSE: (Duration, Duration) = (ms(10_000), ms(320_000));
 const SURVEYED: usize = 48;
 /// Among them are the hosts around the last voter of each of so many steps.
 const LAST_VOTERS: usize = 3;
+/// A step is overdue once its attempts together have waited for this long, and for so many times the last all-reduce.
+/// One loss late in an exchange costs about two and a half.
+const OVERDUE: (Duration, u32) = (ms(5_000), 3);
+/// `status` warns of a step that has lost so many exchanges.
+const LOST_EXCHANGES: u32 = 3;
 
 #[derive(Clone, Debug, Default)]
 pub struct ThinLines {
@@ -48,6 +54,7 @@ pub struct ThinLines {
     waited: Duration,
     last_tick: Time,
     step: StepCost,
+    open: OpenStep,
     last_voters: VecDeque<HostId>,
     /// How many hosts have had their turn in a survey.
     turns: usize,
@@ -64,10 +71,30 @@ struct StepCost {
     bytes: u64,
 }
 
+/// Over all the attempts of the step that is not yet agreed.
+#[derive(Clone, Copy, Debug, Default)]
+struct OpenStep {
+    waited: Duration,
+    /// The most that one attempt has taken. The whole step would take more.
+    cost: StepCost,
+    /// The attempts that were aborted while all waited for results, and when the first of them was.
+    lost: Option<(u32, Time)>,
+    surveys: usize,
+    /// The next survey is due once the step has waited for this long.
+    next_survey: Duration,
+}
+
+/// An attempt in which every member waits for results, and no link is known to have failed.
+#[derive(Clone, Copy, Debug)]
+pub struct Exchange {
+    pub opened: Time,
+    pub bytes: u64,
+}
+
 #[derive(Clone, Debug)]
 struct Survey {
     began: Time,
-    /// The step before it, which no echo has slowed.
+    /// The step that has caused it, before any echo had slowed that.
     step: StepCost,
     asked: BTreeSet<HostId>,
     results: BTreeMap<HostId, LineResult>,
@@ -101,16 +128,54 @@ impl StepCost {
 }
 
 impl ThinLines {
-    pub fn next_attempt(&mut self, now: Time) {
+    pub fn next_attempt(&mut self, now: Time, is_new_step: bool) {
+        if is_new_step {
+            self.open = OpenStep::default();
+        } else if self.waited >= LEAST_LAG {
+            self.open.lost.get_or_insert((0, now)).0 += 1;
+        }
         (self.waited, self.last_tick) = (Duration::ZERO, now);
     }
 
     /// Members may wait for a result in the middle of a step, so the time after the last submission is not enough.
-    pub fn handle_tick(&mut self, now: Time, do_all_wait_for_results: bool) {
-        let elapsed = now.saturating_sub(std::mem::replace(&mut self.last_tick, now));
-        if do_all_wait_for_results {
-            self.waited += elapsed;
+    pub fn handle_tick(&mut self, cx: &mut Context, exchange: Option<Exchange>) {
+        let elapsed = cx.since(std::mem::replace(&mut self.last_tick, cx.now));
+        let Some(Exchange { opened, bytes }) = exchange else { return };
+        self.waited += elapsed;
+        self.open.waited += elapsed;
+        let cost = &mut self.open.cost;
+        // An attempt that carries the gradients of the one before does no work.
+        cost.work = cost.work.max(self.step.work).max(cx.since(opened).saturating_sub(self.waited));
+        (cost.all_reduce, cost.bytes) = (cost.all_reduce.max(self.waited), cost.bytes.max(bytes));
+        if self.is_overdue() && self.open.waited >= self.open.next_survey && self.survey.is_none() {
+            self.begin_survey(cx, self.open.cost);
+            // The pause doubles once every host has had its turn.
+            let turns = self.open.surveys * SURVEYED / cx.job.membership.hosts.len().max(SURVEYED);
+            self.open.next_survey = self.open.waited + (self.overdue_after() * (1 << turns.min(6))).min(PAUSE.1);
+            self.open.surveys += 1;
         }
+    }
+
+    fn overdue_after(&self) -> Duration {
+        OVERDUE.0.max(self.step.all_reduce * OVERDUE.1)
+    }
+
+    fn is_overdue(&self) -> bool {
+        let StepCost { work, all_reduce, bytes } = self.open.cost;
+        self.open.waited >= self.overdue_after() && lags(work + all_reduce, work) && bytes > 0
+    }
+
+    /// For `status`, if exchanges are aborted faster than they end.
+    pub fn warning(&self, cx: &Context) -> Option<String> {
+        let (lost, first) = self.open.lost.filter(|(lost, _)| *lost >= LOST_EXCHANGES && self.is_overdue())?;
+        Some(format!(
+            "step {} has lost {lost} exchanges, one in about {:.0} s, and an exchange of its {} MB needs over {:.0} s. It ends \
+             only in a longer gap between two losses, so the job needs quicker lines, fewer bytes or steadier machines",
+            cx.job.agreed.next(),
+            (cx.since(first) / lost).max(self.open.cost.all_reduce).as_secs_f64(),
+            self.open.cost.bytes.div_ceil(1_000_000),
+            self.open.cost.all_reduce.as_secs_f64(),
+        ))
     }
 
     /// A step with so many bytes of results has been agreed.
@@ -127,14 +192,19 @@ impl ThinLines {
         self.last_voters.push_front(last_voter);
         self.last_voters.truncate(LAST_VOTERS);
         let is_due = self.fruitless.is_none_or(|it| cx.since(it.ended) >= it.pause || all_reduce >= 2 * it.all_reduce);
+        if self.habit.is_costly() && self.survey.is_none() && is_due {
+            self.begin_survey(cx, self.step);
+        }
+    }
+
+    fn begin_survey(&mut self, cx: &mut Context, step: StepCost) {
         let hosts = &cx.job.membership.hosts;
         // Hosts that share a machine have no lines of their own.
-        let can_tell = hosts.len() >= 4 && !hosts.iter().all(|it| it.host.is_loopback());
-        if self.habit.is_costly() && self.survey.is_none() && is_due && can_tell {
+        if hosts.len() >= 4 && !hosts.iter().all(|it| it.host.is_loopback()) {
             let asked = self.sample(&cx.job.membership);
-            let enough = LineRate(self.step.suspect_rate().0.saturating_mul(RATIO));
-            asked.iter().for_each(|host| cx.send(*host, ToHost::TestLine(self.step.test(enough))));
-            self.survey = Some(Survey { began: cx.now, step: self.step, asked, results: BTreeMap::new() });
+            let enough = LineRate(step.suspect_rate().0.saturating_mul(RATIO));
+            asked.iter().for_each(|host| cx.send(*host, ToHost::TestLine(step.test(enough))));
+            self.survey = Some(Survey { began: cx.now, step, asked, results: BTreeMap::new() });
         }
     }
 
@@ -156,7 +226,16 @@ impl ThinLines {
         self.survey.iter_mut().for_each(|survey| _ = survey.results.insert(host, result));
     }
 
-    /// Adds the hosts that are to leave when the open step is agreed.
+    /// The hosts without which an overdue step is to begin again.
+    pub fn remove_thin(&mut self, cx: &mut Context, detector: &mut FailureDetector) -> Option<Proposal> {
+        let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
+        if self.is_overdue() {
+            self.add_thin(cx, detector, &mut proposal);
+        }
+        (!proposal.is_empty()).then_some(proposal)
+    }
+
+    /// Adds the hosts that are to leave, if a survey has ended.
     pub fn add_thin(&mut self, cx: &mut Context, detector: &mut FailureDetector, proposal: &mut Proposal) {
         let membership = cx.job.membership.clone();
         let is_complete = |survey: &Survey| {
@@ -167,7 +246,8 @@ impl ThinLines {
         else {
             return;
         };
-        let step = std::cmp::min_by_key(step, self.step, |step| step.all_reduce);
+        let newest = if self.is_overdue() { self.open.cost } else { self.step };
+        let step = std::cmp::min_by_key(step, newest, |step| step.all_reduce);
         let pause = self.fruitless.map_or(PAUSE.0, |last| 2 * last.pause).min(PAUSE.1);
         self.fruitless = Some(Fruitless { ended: cx.now, pause, all_reduce: step.all_reduce });
         self.habit = Habit::default();

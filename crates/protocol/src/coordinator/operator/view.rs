@@ -9,6 +9,7 @@ use crate::coordinator::integrity::replays::Replays;
 use crate::coordinator::integrity::result_hash::ResultHashes;
 use crate::coordinator::membership::failure_detector::FailureDetector;
 use crate::coordinator::membership::removal_log::RemovalLog;
+use crate::coordinator::membership::thin_lines::ThinLines;
 use crate::coordinator::recovery::Recovery;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving::FailedDownloads;
@@ -46,6 +47,7 @@ pub struct LeaderView<'a> {
     pub durability: &'a Durability,
     pub culprits: &'a Culprits,
     pub timing: &'a Timing,
+    pub thin_lines: &'a ThinLines,
 }
 
 impl<'a> View<'a> {

@@ -21,6 +21,7 @@ pub fn warnings(cx: &Context, leader: &LeaderView) -> Vec<String> {
         let place = if cx.job.commit.store.is_some() { "the store lacks" } else { "the hosts that are here lack" };
         warnings.push(format!("{place} part of the kept step {steps}, which only a host with a copy can bring back"));
     }
+    warnings.extend(leader.thin_lines.warning(cx));
     warnings.extend(long_outside_loops(cx));
     warnings.extend(partly_additive(cx));
     warnings

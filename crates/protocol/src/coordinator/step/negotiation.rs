@@ -371,6 +371,11 @@ impl Negotiation {
         !self.is_first_attempt && self.membership.is_additive()
     }
 
+    /// The payload of the rounds so far.
+    pub fn bytes(&self) -> u64 {
+        self.rounds.iter().map(|round| round.payload).sum()
+    }
+
     pub fn opened(&self) -> Time {
         self.trace.opened
     }
