@@ -4,6 +4,7 @@
 //! coordinators and the workers' sockets, and never touches a tensor or a disk, so heartbeats don't queue. The data
 //! threads fetch, and the lanes sum and exchange. Four more write to the disk.
 
+mod aside;
 mod child;
 mod collective;
 mod control;

@@ -17,6 +17,7 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use rustix::process::{Pid, PidfdFlags};
 use tokio::io::unix::AsyncFd;
 use tokio::net::{UnixListener, UnixStream};
+use tokio::runtime::Handle;
 
 use crate::event_sender::{Event, EventSender};
 use crate::locals::Local;
@@ -44,11 +45,13 @@ pub async fn admit(
     heap: Arc<Heap>,
     doorbell: Arc<Doorbell>,
     event_sender: EventSender,
+    data: Handle,
 ) {
     let mut last_complaint: Option<Instant> = None;
     let mut serial = 0;
     loop {
         let (heap, doorbell, event_sender) = (heap.clone(), doorbell.clone(), event_sender.clone());
+        let data = data.clone();
         let accepted = door.accept().await;
         if let Some(Err(why)) = accepted.as_ref().ok().map(|(stream, _)| check_user(stream)) {
             if last_complaint.is_none_or(|last| last.elapsed() >= COMPLAINT_GAP) {
@@ -61,7 +64,7 @@ pub async fn admit(
         match accepted {
             Ok((stream, _)) => drop(tokio::spawn(async move {
                 if let Err(error) =
-                    serve(stream, WorkerId { host, serial }, workers, &heap, &doorbell, &event_sender).await
+                    serve(stream, WorkerId { host, serial }, workers, &heap, &doorbell, &event_sender, &data).await
                 {
                     tracing::warn!("turned a local process away: {error}");
                 }
@@ -90,6 +93,7 @@ async fn serve(
     heap: &Heap,
     doorbell: &Doorbell,
     event_sender: &EventSender,
+    data: &Handle,
 ) -> io::Result<()> {
     let peer = stream.peer_cred()?;
     let arena = Arc::new(Arena::for_one_of(workers)?);
@@ -133,7 +137,7 @@ async fn serve(
         () = death => {}
     }
     event_sender.post(Event::Gone(worker.serial));
-    tokio::spawn(bury(arena));
+    data.spawn(bury(arena));
     drop((reader, writer));
     if let Some(process) = process.filter(|_| introduction.launch.is_some()) {
         process.readable().await.ok();
