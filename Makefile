@@ -25,7 +25,7 @@ SIMULATED_CRATES := --profile sim --package instep-sim --package instep-model
 
 .PHONY: build demo wheel lint format attacks tools network-tools clean
 .PHONY: test check test-tools lint-tools lint-rust lint-python build-rust-tests build-sim-tests
-.PHONY: test-rust test-rust-units test-sim test-sim-units test-sim-sample test-python test-scenarios test-judge test-oldest test-minio test-deploy
+.PHONY: test-rust test-rust-units test-sim test-sim-units test-sim-sample test-python test-scenarios test-judge test-oldest test-pythons test-minio test-deploy
 
 build: .venv/run.installed
 	cargo build --release --package instep-cli --package instep-python
@@ -53,6 +53,7 @@ test-python: .venv/pool.installed; $(POOL) python $(ARGS)
 test-scenarios: .venv/pool.installed; $(POOL) scenarios $(ARGS)
 test-judge: .venv/pool.installed; $(POOL) judge $(ARGS)
 test-oldest: .venv/pool.installed; $(POOL) oldest $(ARGS)
+test-pythons: .venv/pool.installed; $(POOL) pythons $(ARGS)
 test-minio: .venv/pool.installed; $(POOL) minio $(ARGS)
 test-deploy: .venv/pool.installed; $(POOL) deploy $(ARGS)
 
@@ -151,6 +152,22 @@ minio-tools: build .venv/test.installed .venv/minio.installed .tools/minio/bin/m
 
 .tools/minio/bin/minio: | .venv/created
 	flock .venv micromamba create --quiet --yes --prefix $(CURDIR)/.tools/minio --channel conda-forge minio-server
+
+.PHONY: pythons
+# conda's oldest and newest Python that the package supports, which `micromamba` installs. Both use it from the source tree.
+pythons: build .venv/test.installed .tools/pythons/oldest/installed .tools/pythons/newest/installed
+	for packages in .tools/pythons/*/lib/python3.??/site-packages; do \
+		echo $(CURDIR)/python > $$packages/instep.pth && install -C -m 644 python/instep_rank.pth $$packages; \
+	done
+
+.tools/pythons/oldest/installed: | .venv/created
+	flock .venv micromamba create --quiet --yes --prefix $(CURDIR)/$(@D) --channel conda-forge python=3.10 pytorch-cpu=2.6 numpy=1.26 ml_dtypes=0.4
+	touch $@
+
+.tools/pythons/newest/installed: .venv/bin/uv
+	flock .venv micromamba create --quiet --yes --prefix $(CURDIR)/$(@D) --channel conda-forge python=3.14
+	$(BIN)/uv pip install --quiet --compile-bytecode --python $(@D)/bin/python --group run torch
+	touch $@
 
 oldest-trainers: .venv/oldest-trainers/installed
 

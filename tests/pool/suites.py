@@ -82,6 +82,7 @@ SUITES = {
     "judge": Suite(["test-tools"], judge),
     "oldest": Suite(["test-tools", "oldest-trainers"], oldest),
     "minio": Suite(["minio-tools"], lambda records: [Selection(MINIO).listing(records)]),
+    "pythons": Suite(["pythons"], lambda records: [Selection(["tests/pythons/test_pythons.py"]).listing(records)]),
     "deploy": Suite(["deploy-tools"], deploy),
 }
 
