@@ -11,6 +11,8 @@ import os
 import sys
 from typing import Any
 
+import _instep_rendezvous
+
 _RANK = "RANK"
 _ACCESSORS = {"get", "getenv", "__contains__", "__getattr__", "get_rank", "get_local_rank", "process_index"}
 """These functions pass the rank on to their caller."""
@@ -120,6 +122,8 @@ class _WatchedEnvironment(os._Environ):  # type: ignore[type-arg]
             _note_read()
         if name in (_RANK, "LOCAL_RANK"):
             _watch_libraries()
+        if name in _instep_rendezvous.VARIABLES:
+            _instep_rendezvous.replace_server()
         return super().__getitem__(name)
 
 

@@ -14,7 +14,7 @@ from maturin import get_requires_for_build_editable  # noqa: F401
 SCRIPTS = Path("target/wheel/scripts")
 # These go beside the package.
 TOP_LEVEL = Path("target/wheel/platlib")
-TOP_LEVEL_FILES = "python/_instep_rank.py", "python/instep_rank.pth"
+TOP_LEVEL_FILES = "python/_instep_rank.py", "python/_instep_rendezvous.py", "python/instep_rank.pth"
 
 
 class UnsupportedOperation(Exception):

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
 use instep_worker::group::{GROUP_VARIABLE, Place};
@@ -12,15 +12,19 @@ use rustix::net::{AddressFamily, SocketFlags, SocketType};
 const FIRST_REMINDER: Duration = Duration::from_secs(10);
 /// Each later one comes after this many times as long.
 const BACKOFF: u32 = 6;
-const GLOO_INTERFACE: &str = "GLOO_SOCKET_IFNAME";
+/// Gloo and NCCL would listen on an interface that other machines reach, and that may be cut off or change.
+const INTERFACES: [&str; 2] = ["GLOO_SOCKET_IFNAME", "NCCL_SOCKET_IFNAME"];
+/// python/_instep_rendezvous.py reads it.
+const RENDEZVOUS_VARIABLE: &str = "INSTEP_RENDEZVOUS";
 
 /// The variables that torchrun sets, for a process group of this worker alone.
 ///
 /// Libraries that see `LOCAL_RANK` make a process group from the others, and take their device from it. A fixed group of
 /// several workers would not survive a resize. Values that a scheduler has set for the host are replaced for that reason.
 /// `local_rank` counts the processes of all the host's workers, and `local_size` is their number.
-pub fn of_worker(local_rank: u32, local_size: u32) -> [(&'static str, String); 6] {
-    [
+pub fn of_worker(local_rank: u32, local_size: u32) -> impl Iterator<Item = (&'static str, String)> {
+    let interfaces = INTERFACES.into_iter().filter(|name| std::env::var_os(name).is_none());
+    let place = [
         ("LOCAL_RANK", local_rank.to_string()),
         ("LOCAL_WORLD_SIZE", local_size.to_string()),
         ("RANK", "0".into()),
@@ -28,7 +32,8 @@ pub fn of_worker(local_rank: u32, local_size: u32) -> [(&'static str, String); 6
         ("MASTER_ADDR", "127.0.0.1".into()),
         // The kernel chooses a free port.
         ("MASTER_PORT", "0".into()),
-    ]
+    ];
+    place.into_iter().chain(interfaces.map(|name| (name, "lo".into())))
 }
 
 /// Where the processes of one launch of a group find each other. No later launch can be reached through it.
@@ -37,28 +42,30 @@ pub struct Rendezvous {
     port: u16,
     /// Bound, and not listening: no connection is given its port, and process 0 may still listen there.
     _reservation: OwnedFd,
+    /// PyTorch's processes meet in this, and not on the port. Only this user can open it.
+    file: OwnedFd,
 }
 
 impl Rendezvous {
     pub fn new() -> io::Result<Self> {
-        // PyTorch listens on every address, with IPv6 if the kernel has it. So the port must be free on all of them.
+        // A program that listens there itself may do so on every address, with IPv6 if the kernel has it. So the port must be free on all of them.
         let reservation = reserve_port(AddressFamily::INET6).or_else(|_| reserve_port(AddressFamily::INET))?;
         let port = SocketAddr::try_from(rustix::net::getsockname(&reservation)?)?.port();
-        Ok(Self { socket: format!("@instep-group-{:016x}", crate::random()), port, _reservation: reservation })
+        let file = rustix::fs::memfd_create("instep-rendezvous", rustix::fs::MemfdFlags::CLOEXEC)?;
+        Ok(Self { socket: format!("@instep-group-{:016x}", crate::random()), port, _reservation: reservation, file })
     }
 
     /// What replaces the variables of [`of_worker`] in one of a group's processes.
     pub fn variables(&self, process: u32, processes: u32) -> Vec<(&'static str, String)> {
         let place = Place { process: process as usize, processes: processes as usize, socket: self.socket.clone() };
-        let mut variables = vec![
+        let file = format!("/proc/{}/fd/{}", std::process::id(), self.file.as_raw_fd());
+        vec![
             ("RANK", process.to_string()),
             ("WORLD_SIZE", processes.to_string()),
             ("MASTER_PORT", self.port.to_string()),
+            (RENDEZVOUS_VARIABLE, format!("{} {file}", self.port)),
             (GROUP_VARIABLE, place.to_string()),
-        ];
-        // Gloo would take the interface of the machine's name, which may be cut off or change.
-        variables.extend(std::env::var_os(GLOO_INTERFACE).is_none().then(|| (GLOO_INTERFACE, "lo".into())));
-        variables
+        ]
     }
 }
 

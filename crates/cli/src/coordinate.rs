@@ -20,6 +20,7 @@ use crate::coordinator_exit::see_hosts_out;
 use crate::own_address::is_loopback_only_here;
 
 #[derive(clap::Args)]
+#[command(mut_arg("store", |store| store.env(instep_drill::STORE_VARIABLE).hide_env(true)))]
 pub struct Args {
     /// Where hosts and operators reach this coordinator.
     #[arg(long, value_name = "HOST:PORT")]

@@ -267,8 +267,13 @@ pub struct Require {
 }
 
 pub fn program_version(text: &str) -> anyhow::Result<String> {
-    let is_one_line = (1..=LONGEST_VERSION).contains(&text.chars().count()) && !text.contains(char::is_control);
-    ensure!(is_one_line, "must be one line of 1 to {LONGEST_VERSION} characters");
+    ensure!(text.chars().count() <= LONGEST_VERSION, "must be one line of 1 to {LONGEST_VERSION} characters");
+    one_line(text)
+}
+
+/// For a name that goes into logs and into `instep status`.
+pub fn one_line(text: &str) -> anyhow::Result<String> {
+    ensure!(!text.is_empty() && !text.contains(char::is_control), "must be one line, and not be empty");
     Ok(text.into())
 }
 

@@ -43,12 +43,12 @@ pub struct Args {
     #[arg(long, value_name = "HOST", value_parser = crate::address::host)]
     advertise: Option<String>,
     /// What this host is called in messages.
-    #[arg(long)]
+    #[arg(long, value_parser = crate::operate::one_line)]
     name: Option<String>,
     // Cuts the bytes between zones to a few times the gradients in each step. It is off because only the user knows the
     // zones, and each costs a further hop. Turn it on when traffic between zones is billed or slow. See journal/grid.md.
     /// This host's zone. Hosts of one zone sum among themselves first, so that few bytes cross between zones.
-    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    #[arg(long, value_name = "NAME", value_parser = crate::operate::one_line)]
     zone: Option<String>,
     /// What this host's program is called in `instep status` and `instep require`, such as its commit.
     #[arg(long, value_name = "TEXT", value_parser = crate::operate::program_version)]

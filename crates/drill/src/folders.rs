@@ -51,7 +51,7 @@ pub fn claim(layout: &Layout, identity: Option<&str>, workload: &str) -> io::Res
         if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
     }
     for folder in [&out.join(HISTORIES), &out.join(LOGS)] {
-        fs::create_dir_all(folder)?;
+        create_private(folder)?;
     }
     File::options().create(true).append(true).open(out.join(EVENTS_FILE))?;
     let identity = identity.unwrap_or_default();
@@ -86,10 +86,15 @@ fn clock_heading(identity: &str) -> Option<String> {
     Some(format!("{identity}{boot_id}"))
 }
 
+/// The disks have the model, the histories its losses, and the logs the way to the store.
+fn create_private(folder: &Path) -> io::Result<()> {
+    instep_storage::create_private_dir(folder).map_err(io::Error::other)
+}
+
 /// Creates the folder and locks it. The drill that had it before may remove it while this waits.
 fn lock_folder(path: &Path) -> io::Result<File> {
     loop {
-        fs::create_dir_all(path)?;
+        create_private(path)?;
         let folder = lock(File::open(path)?)?;
         let locked = folder.metadata()?.ino();
         if fs::metadata(path).is_ok_and(|named| named.ino() == locked) {

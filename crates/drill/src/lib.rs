@@ -32,6 +32,9 @@ pub use args::Args;
 use instep_report::Summary;
 use runner::Ending;
 
+/// Gives a drill's coordinators their store, whose URL has a secret. Every user can read a command line.
+pub const STORE_VARIABLE: &str = "INSTEP_DRILL_STORE";
+
 const VIOLATION: u8 = 1;
 const BAD_INPUT: u8 = 2;
 const INTERRUPTED: u8 = 130;

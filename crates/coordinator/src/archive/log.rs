@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use instep_protocol::status::StepScalars;
@@ -79,7 +80,7 @@ pub struct Log {
 impl Log {
     /// Cuts off what a crash or a full disk has left of a last line.
     pub fn open(path: &Path) -> io::Result<Self> {
-        let file = File::options().read(true).append(true).create(true).open(path)?;
+        let file = File::options().read(true).append(true).create(true).mode(0o600).open(path)?;
         let mut log = Self { len: file.metadata()?.len(), file, last: Mark::default() };
         let end = log.bisect(|_| false)?;
         log.truncate(end)?;

@@ -4,7 +4,9 @@
 
 pub mod log;
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
@@ -53,7 +55,8 @@ impl Archive {
     pub(crate) fn save_charts(&self, job: JobId, json: String) {
         self.post(move |files| {
             let (path, draft) = (files.charts(job), files.charts(job).with_extension("new"));
-            std::fs::write(&draft, json).and_then(|()| std::fs::rename(draft, path)).ok();
+            let file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft);
+            file.and_then(|mut file| file.write_all(json.as_bytes())).and_then(|()| std::fs::rename(draft, path)).ok();
         });
     }
 

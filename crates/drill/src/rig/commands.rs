@@ -80,7 +80,7 @@ impl Commands {
         if let Some(cluster) = self.etcd_cluster(layout, disk) {
             command.args(["--etcd", &cluster.client_urls().join(",")]);
         }
-        command.args(self.store.iter().flat_map(|url| ["--store", url])).args(&self.coordinator_flags);
+        command.envs(self.store.iter().map(|url| (crate::STORE_VARIABLE, url))).args(&self.coordinator_flags);
         command
     }
 

@@ -45,15 +45,16 @@ struct Server {
 }
 
 impl Store {
-    /// Keeps its objects in `folder`. The bucket's `name` is all that keeps other users of the machine out.
-    pub fn start(workload: &Workload, address: SocketAddrV4, folder: &Path, name: &str) -> io::Result<Self> {
+    /// Keeps its objects in `folder`. The `secret` is all that keeps other users of the machine out. It is among the URL's
+    /// options, which the ledger doesn't hold.
+    pub fn start(workload: &Workload, address: SocketAddrV4, folder: &Path, secret: &str) -> io::Result<Self> {
         let mut builder = tokio::runtime::Builder::new_multi_thread();
         let runtime = builder.worker_threads(THREADS).thread_name("store").enable_all().build()?;
         let listener = runtime.block_on(async { BoundedListener::bind(address.into()) })?;
         let endpoint = listener.local_addr()?;
-        let url = format!("s3://{name}/job?aws_endpoint_url_s3=http://{endpoint}&aws_skip_signature=true");
+        let url = format!("s3://bucket/job?aws_endpoint_url_s3=http://{endpoint}/{secret}&aws_skip_signature=true");
         let server = Arc::new(Server {
-            bucket: Bucket::create(folder, name)?,
+            bucket: Bucket::create(folder, &format!("{secret}/bucket"))?,
             conditions: Conditions::new(workload.seed, workload.fleet.store_ms),
             bandwidth: Bandwidth::new(workload.fleet.store_mb_s),
             traffic: Mutex::default(),

@@ -47,8 +47,9 @@ impl Request {
     pub async fn receive(request: hyper::Request<Paced<Incoming>>, bucket: &Bucket) -> io::Result<Self> {
         let (head, body) = request.into_parts();
         let path = head.uri.path().trim_start_matches('/');
-        let (name, key) = path.split_once('/').unwrap_or((path, ""));
-        let key = key.to_owned();
+        let key =
+            path.strip_prefix(&bucket.name).and_then(|rest| rest.strip_prefix('/').or(rest.is_empty().then_some("")));
+        let (is_ours, key) = (key.is_some(), key.unwrap_or_default().to_owned());
         let query: HashMap<_, _> = form_urlencoded::parse(head.uri.query().unwrap_or("").as_bytes()).collect();
         let parameter = |name: &str| query.get(name).map(|value| value.to_string());
         let header = |name: HeaderName| head.headers.get(name).and_then(|value| value.to_str().ok());
@@ -56,7 +57,7 @@ impl Request {
         let is_plain = key.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"/-_.".contains(&byte));
         let is_object = !key.is_empty() && is_plain && query.is_empty() && header(header::IF_MATCH).is_none();
         Ok(match head.method {
-            _ if name != bucket.name => Self::Refused { status: StatusCode::NOT_FOUND, code: "NoSuchBucket" },
+            _ if !is_ours => Self::Refused { status: StatusCode::NOT_FOUND, code: "NoSuchBucket" },
             Method::PUT if is_object && !head.headers.contains_key("x-amz-copy-source") => {
                 let only_if_absent = header(header::IF_NONE_MATCH) == Some("*");
                 Self::Put { key, object: receive_object(body, bucket.draft()).await?, only_if_absent }

@@ -57,7 +57,10 @@ impl Directory {
 
     pub async fn create_folders(&self) -> Answer<()> {
         // The records' folder comes last, since it is the one that says that the store exists.
-        let create = |root: &Path| Ok([DATA, RECORDS].iter().try_for_each(|name| files::create_dir(&root.join(name))));
+        let create = |root: &Path| {
+            let folders = || [DATA, RECORDS].iter().try_for_each(|name| files::create_dir(&root.join(name)));
+            Ok(files::create_private_dir(root).and_then(|()| folders()))
+        };
         self.run(create).await?.map_err(unsuitable_if_lasting)
     }
 
