@@ -1,4 +1,4 @@
-"""The manual's examples on conda's Pythons: the oldest with the oldest PyTorch and NumPy, and the newest with the newest."""
+"""The manual's examples on conda's oldest and newest Python, each with a PyTorch and a NumPy of its age."""
 
 import contextlib
 import re
