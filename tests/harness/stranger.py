@@ -10,7 +10,7 @@ from pathlib import Path
 
 from .tap import split
 
-VERSION = 9
+VERSION = 10
 _MESSAGES = Path(__file__).parents[2] / "crates/mangle/tests/golden/messages.txt"
 _GREETING_BYTES = 42
 _PROOF_BYTES = 32
