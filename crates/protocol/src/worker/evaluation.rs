@@ -16,7 +16,8 @@ pub enum EvaluationTask {
     /// Compute these items, and call [`Worker::finish_share`].
     Compute(Range<u64>),
     Return(Sums),
-    /// The state is not the job's, so this worker's results must not be mixed with the others'.
+    /// The state is not the job's, or it is not known which evaluation is meant. So this worker's results must not be
+    /// mixed with the others'.
     ComputeAlone,
 }
 
@@ -24,6 +25,8 @@ pub enum EvaluationTask {
 pub(super) struct Evaluating {
     /// The calls on the present state, oldest first.
     calls: Vec<EvaluationId>,
+    /// Those of them that have not returned. A later one like them may be a second try, or the program's next evaluation.
+    unreturned: Vec<EvaluationId>,
     reply: Option<EvaluationReply>,
     share: Option<Share>,
     /// A share is dealt again by a new leader, or after a broken link.
@@ -32,6 +35,11 @@ pub(super) struct Evaluating {
 }
 
 impl Evaluating {
+    fn follows_a_failure(&self) -> bool {
+        let Some((open, earlier)) = self.unreturned.split_last() else { return false };
+        earlier.iter().any(|call| (call.label, call.items) == (open.label, open.items))
+    }
+
     pub fn handle_reply(&mut self, id: EvaluationId, reply: EvaluationReply) {
         let is_finished = matches!(self.reply, Some(EvaluationReply::Finished(..)));
         if self.calls.last() == Some(&id) && reply != EvaluationReply::Wait && !is_finished {
@@ -49,12 +57,14 @@ impl<B> Worker<B> {
         items: u64,
     ) -> Result<(), P::Error> {
         let step = self.applied();
-        let mut calls = std::mem::take(&mut self.evaluating).calls;
+        let Evaluating { mut calls, mut unreturned, .. } = std::mem::take(&mut self.evaluating);
         calls.retain(|call| call.step == step);
+        unreturned.retain(|call| call.step == step);
         let repeat = calls.iter().filter(|call| (call.label, call.items) == (label, items)).count() as u32;
         let id = EvaluationId { step, label, items, repeat };
         calls.push(id);
-        self.evaluating.calls = calls;
+        unreturned.push(id);
+        self.evaluating = Evaluating { calls, unreturned, ..Evaluating::default() };
         process.send(ToAgent::Evaluate(Some(EvaluationRequest { id, done: None })))
     }
 
@@ -62,7 +72,11 @@ impl<B> Worker<B> {
         &mut self,
         process: &mut P,
     ) -> Result<Poll<EvaluationTask>, P::Error> {
-        if self.replica.is_initial() || self.replica.is_wrong() || self.must_reload() {
+        if self.replica.is_initial()
+            || self.replica.is_wrong()
+            || self.must_reload()
+            || self.evaluating.follows_a_failure()
+        {
             return Ok(Poll::Ready(EvaluationTask::ComputeAlone));
         }
         match self.evaluating.reply.take() {
@@ -76,6 +90,7 @@ impl<B> Worker<B> {
             }
             Some(EvaluationReply::Finished(sums, position)) => {
                 self.evaluating.position = Some(position);
+                self.evaluating.unreturned.pop();
                 Ok(Poll::Ready(EvaluationTask::Return(sums)))
             }
             Some(EvaluationReply::Wait) | None => Ok(Poll::Pending),
