@@ -26,7 +26,7 @@ from .._checks.check import Taken
 from .._checks.skips import check_may_finish
 from .._job import Job, Step, guarded, join, leaving_if_wrong
 from .._program.optimizers import parameters_of
-from .._program.wire import LOCAL_STEPS
+from .._program.wire import INNER_SETTINGS, LOCAL_STEPS, SCHEDULE_ORIGIN, statement
 from .local_sums import LocalSums, copy_as_tensor
 from .local_training import LocalTraining
 
@@ -219,7 +219,8 @@ class LocalJob:
 
     def _offer(self, outer: Step, planned: _Planned) -> Iterator[LocalStep]:
         (number, samples), began, local = planned, time.monotonic(), self._local
-        local.begin_step(outer, number, len(samples), scheduled=number - 1 - self._start_step * self.local_steps)
+        scheduled = self._schedule_origin() + number - 1 - local.schedule.count_at_join
+        local.begin_step(outer, number, len(samples), scheduled=scheduled)
         step = self._offered = LocalStep(self, outer, number, samples, is_last=not self._ahead)
         try:
             yield step
@@ -236,6 +237,11 @@ class LocalJob:
         if self._ahead:
             self.excuse(max(_PATIENCE[0] * (time.monotonic() - began), _PATIENCE[1]))
 
+    def _schedule_origin(self) -> int:
+        """The job's, since one that exists ignores `start_step`."""
+        jobs = self._outer._training.schedule_origin
+        return self._local.schedule.count_at_join - self._start_step * self.local_steps if jobs is None else jobs
+
     def _check_local_steps(self) -> None:
         if (jobs := self._outer._training.local_steps) not in (None, self.local_steps):
             note_wrong_arguments()
@@ -250,6 +256,8 @@ class LocalJob:
         outer._sampler = self._sampler
         self._sums.submit(outer)
         outer.submit(LOCAL_STEPS, np.array([self.local_steps], np.int64), "max")
+        outer.submit(SCHEDULE_ORIGIN, np.array([self._schedule_origin()], np.int64), "max")
+        outer.submit(INNER_SETTINGS, statement((self._schedule_origin(), self._local.schedule.settings)), "max")
         # The local steps have unscaled their gradients, so the movement is not scaled.
         self._outer._gradients.scaling.begin_step(outer.number)
         self._local.hand_over(outer)

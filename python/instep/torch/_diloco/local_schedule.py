@@ -1,4 +1,4 @@
-"""The schedule of the local steps. It is not saved: each worker runs it to the number of the step that it begins."""
+"""The schedule of the local steps. Only its origin is saved: each worker runs it to the step that it begins."""
 
 import copy
 import warnings
@@ -15,8 +15,11 @@ from .._program.optimizers import parameters_of
 from .._program.schedulers import is_scheduler, step_scheduler
 from .._program.trees import by_name
 from .._state.extras import Extra
+from .._state.settings import Settings
 
 _ABSENT = object()
+_KERNELS = "foreach", "fused", "capturable"
+"""No local step is replayed, so each machine may have its own."""
 
 
 class LocalSchedule:
@@ -37,6 +40,12 @@ class LocalSchedule:
         self._first_tensors = [(it, it.clone()) for it in arrays if isinstance(it, torch.Tensor)]
         self._steps = 0
         self._counts = self._read_counts()
+        self.count_at_join = next((count for count in self._counts if isinstance(count, int)), 0)
+        subjects = by_name("optimizer", list(optimizers)) | owners
+        places = Settings(subjects, len(schedulers), local, may_steps_change_groups=True).places
+        chosen = {name: it for name, it in places.items() if it.is_constructors() and it.key not in _KERNELS}
+        self.settings = sorted((name, it.text()) for name, it in chosen.items())
+        """What the program has given the constructors, which all members must share."""
 
     def jobs_extras(self) -> Mapping[str, Extra]:
         return {}

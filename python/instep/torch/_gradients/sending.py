@@ -14,7 +14,7 @@ from ..._arrays.view import local_part
 from ..._step import Step
 from .._groups.fsdp import weight_in_group
 from .._program.optimizers import check_is_real
-from .._program.wire import GRADIENT, USED, gradient_type
+from .._program.wire import FROZEN_AT_JOIN, GRADIENT, USED, gradient_type, statement
 from .._update.replica import Training
 from .checks import Gradients
 
@@ -57,8 +57,11 @@ class SentGradients(Gradients):
         if self._redoing:
             step.abort()
         used = self.used()
-        is_due = (used | self._usage.recent(step.number)).tolist()
+        recent = self._usage.recent(step.number)
+        is_due = (used | recent).tolist()
         self._step = step
+        if frozen := self._freezing.frozen_since_join(recent):
+            step.submit(FROZEN_AT_JOIN, statement(frozen), "max")
         self._send_the_rest(
             step, [bool(due) or it.requires_grad for due, it in zip(is_due, self._parameters, strict=True)]
         )

@@ -1,8 +1,12 @@
 """The names that the adapter submits under."""
 
+import zlib
+
+import numpy as np
 import torch
 
 from ... import _native
+from ..._arrays.tensors import Array
 
 GRADIENT = "torch/grad/"
 BUFFER = "torch/buffer/"
@@ -21,6 +25,12 @@ UNCOMPILED = "torch/uncompiled"
 """Says that `apply` runs no compiled code. Steps of 594fb2cb and earlier releases lack it."""
 LOCAL_STEPS = "torch/local_steps"
 """Only with `local_steps=`: that number. Steps of earlier versions lack it."""
+SCHEDULE_ORIGIN = "torch/schedule_origin"
+"""Only with `local_steps=`: the schedulers' count before local step 1. Steps of 0.3.0 and earlier lack it."""
+INNER_SETTINGS = "torch/settings of the inner optimizer and its schedule"
+"""Only with `local_steps=`. See `statement`."""
+FROZEN_AT_JOIN = "torch/parameters that this worker has frozen before join, and that the job trains"
+"""Only if there are any, since their zeros would hide that other members train them. See `statement`."""
 MOVED = "torch/moved"
 """Only with `local_steps=`. Two flags for each parameter that the job does not train: thawed, and moved."""
 MOVEMENT = "torch/movement/"
@@ -36,6 +46,11 @@ AMENDMENT = "torch/amendment"
 # Before PyTorch 2.10, the native module leaves every tensor to Python, as it does with subclasses and sparse ones.
 if _api := getattr(torch.Tensor, "__dlpack_c_exchange_api__", None):
     _native.know_tensors((torch.Tensor, torch.nn.Parameter), _api)
+
+
+def statement(facts: object) -> Array:
+    """An empty tensor whose shape is a digest of the facts, so that members with other facts get a mismatch."""
+    return np.empty((0, zlib.crc32(repr(facts).encode())), np.int32)
 
 
 def gradient_type(parameter: torch.Tensor) -> torch.dtype:

@@ -64,6 +64,13 @@ class Freezing:
         self._jobs = self._with(self._initial, state)
         self._set(self._jobs)
 
+    def frozen_since_join(self, among: Array) -> list[str]:
+        """The marked parameters that this program had frozen at `join`, and whose flags the job hasn't saved."""
+        if all(self._initial):
+            return []
+        flags = itertools.compress(zip(self._parameters, self._initial, strict=True), among)
+        return [name for name, flag in flags if not flag and name not in self._changes]
+
     def begin_loop(self, after_step: int | None, until: int | None) -> None:
         """Notes what the program has changed outside the loops. A joiner gets here long after `after_step`."""
         is_same_place = after_step is not None and after_step == self._after_step

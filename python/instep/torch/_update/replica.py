@@ -27,7 +27,7 @@ from .._groups.fsdp import Sharding
 from .._program.optimizers import Order, are_portable, is_stock
 from .._program.schedulers import check_all_are_saved, is_scheduler, step_scheduler
 from .._program.trees import by_name
-from .._program.wire import HOLDS_SCHEDULE, LEFT, LOCAL_STEPS, LOOP, UNCOMPILED, USED
+from .._program.wire import HOLDS_SCHEDULE, LEFT, LOCAL_STEPS, LOOP, SCHEDULE_ORIGIN, UNCOMPILED, USED
 from .._program.wrappers import Wrapper, without_accelerates_count
 from .._sampling.arguments import Sampling
 from .._state.arithmetic import Arithmetic, uncompiled
@@ -69,6 +69,7 @@ class Training(Trained):
         self._on_apply = on_apply
         self.local_steps: int | None = None
         """With how many local steps the job has taken its own, if any."""
+        self.schedule_origin: int | None = None
 
         self._names = self._tree.saved_names
         self.sender = Sender()
@@ -147,6 +148,7 @@ class Training(Trained):
 
     def state_dict(self) -> dict[str, Any]:
         local = {"local_steps": self.local_steps} if self.local_steps else {}
+        local |= {} if self.schedule_origin is None else {"schedule_origin": self.schedule_origin}
         with self.leftovers.hidden():
             return self.state.state_dict() | local | self.sampling.state_entries() | self.freezing.state_entries()
 
@@ -155,7 +157,7 @@ class Training(Trained):
             self.state.load_state_dict(state)
         self.sampling.load_entries(state)
         self.freezing.load_entries(state)
-        self.local_steps = state.get("local_steps")
+        self.local_steps, self.schedule_origin = state.get("local_steps"), state.get("schedule_origin")
         # They were those of a step that is not this state's last, and that the job may have given up.
         self.grad_norm, self.skipped = None, False
         self._outside.note_load()
@@ -234,6 +236,8 @@ class Training(Trained):
         self.sampling.apply(update)
         if LOCAL_STEPS in update:
             self.local_steps = update[LOCAL_STEPS].item()
+        if SCHEDULE_ORIGIN in update:
+            self.schedule_origin = update[SCHEDULE_ORIGIN].item()
         self.usage.passes.record(rows[3:])
         if self.state.is_format_4:
             self.state.format_4().begin_step(update.step, update[USED][1:3])
