@@ -139,6 +139,9 @@ impl Cluster {
                 world.steering.begin_resume();
             }
         }
+        if matches!(world.steering.pause, Pause::Resuming(_)) {
+            world.oracle.notices.operator_resumes(world.now);
+        }
         let pause = match &world.steering.pause {
             Pause::Stopping(command) | Pause::Resuming(command) => Some(command.clone()),
             Pause::None | Pause::Stopped(..) => None,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use instep_protocol::{Time, WorkerId};
+use instep_protocol::{HostId, Time, WorkerId};
 
 #[derive(Default)]
 pub struct Notices {
@@ -10,12 +10,28 @@ pub struct Notices {
     first: BTreeMap<String, Time>,
     /// When a worker that was told by itself last left its loop. Its host may have known nothing before.
     last_obeyed: Option<Time>,
+    started: BTreeMap<HostId, Time>,
+    /// When an operator last asked to lift a stop.
+    last_resume: Option<Time>,
 }
 
 impl Notices {
     /// A worker or a host gets a preemption notice, or an operator evicts it.
     pub fn give(&mut self, now: Time, whom: &impl ToString) {
         self.first.entry(whom.to_string()).or_insert(now);
+    }
+
+    pub fn host_starts(&mut self, now: Time, host: HostId) {
+        self.started.insert(host, now);
+    }
+
+    pub fn operator_resumes(&mut self, now: Time) {
+        self.last_resume = Some(now);
+    }
+
+    /// A stop tells every worker to leave. One whose host is older than the resume may obey only afterwards.
+    pub fn may_obey_a_stop_late(&self, worker: WorkerId) -> bool {
+        self.started.get(&worker.host).is_some_and(|started| Some(*started) <= self.last_resume)
     }
 
     pub fn ends_loop(&mut self, now: Time, worker: WorkerId) {
