@@ -14,6 +14,11 @@ impl StopCount {
         self.0 % 2 == 1
     }
 
+    /// Whether a stop that came after `earlier` has been lifted by now.
+    pub fn has_lifted_one_since(self, earlier: Self) -> bool {
+        self > earlier.resumed().stopped()
+    }
+
     #[must_use]
     pub fn stopped(self) -> Self {
         Self(self.0 | 1)

@@ -195,6 +195,7 @@ impl Host {
     }
 
     pub(super) fn follow_record(&mut self) {
+        self.dismiss_after_missed_stop();
         self.ages.follow(&self.cx.job, self.cx.committed.state());
         self.follow_reserve();
         self.follow_shared_reserve();

@@ -48,6 +48,27 @@ fn a_host_that_is_leaving_at_a_resume_is_let_go_although_the_others_are_too_few(
 }
 
 #[test]
+fn a_host_that_sleeps_through_a_stop_and_its_resume_leaves_without_another_step() {
+    for store in [false, true] {
+        Setup { store, copies: 2, ..Setup::default() }.play(|job| {
+            job.run_steps(3);
+            let (sleeper, pause) = (job.process_of(0), job.pause_host(0));
+            job.run_until_members(2);
+            job.command(Command::Stop);
+            job.run_until("the job has stopped", |job| job.status().stopped);
+            job.resume();
+            job.run_steps(3);
+            job.end(pause);
+            job.expect_within(secs(60), "that process has left", |job| {
+                let is_member = job.ledger().membership.hosts.iter().any(|it| it.host.id.disk == job.disk_id(0));
+                assert!(!is_member || job.process_of(0) != sleeper, "it is a member again");
+                job.process_of(0) != sleeper
+            });
+        });
+    }
+}
+
+#[test]
 fn a_stop_outlasts_a_blackout_and_with_a_store_the_ledger() {
     for (store, loses_ledger) in [(false, false), (true, false), (true, true)] {
         Setup { store, coordinators: 2, ..Setup::default() }.play(|job| {
