@@ -444,12 +444,13 @@ pub async fn assert_unavailable(store: &Store) {
 
 #[tokio::test]
 async fn slow_down_and_a_full_bucket_are_told_from_other_errors() {
-    use instep_protocol::transfer::FailureKind::{Full, Other, SlowDown};
+    use instep_protocol::transfer::FailureKind::{Full, Other, Outage, SlowDown};
     let rows = [
         (503, "SlowDown", SlowDown),
         (429, "Any", SlowDown),
         (507, "QuotaExceeded", Full),
-        (500, "InternalError", Other),
+        (500, "InternalError", Outage),
+        (403, "AccessDenied", Other),
     ];
     let check = async |(status, code, kind)| {
         let dir = tempfile::tempdir().unwrap();
