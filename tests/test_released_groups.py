@@ -61,7 +61,8 @@ def train(meshes, until=None):
         average.update()
         log("applied", step=update.step, replayed=update.replayed)
 
-    options = {"extra_state": {"average": average}, "on_apply": on_apply}
+    # The release can't load a weight of a second mesh twice.
+    options = {"extra_state": {"average": average.means if len(set(meshes)) > 1 else average}, "on_apply": on_apply}
     with instep.torch.join(model, optimizer, global_batch=BATCH, **options) as job:
         for step in job.steps(until):
             backward(model, step.samples)
@@ -83,7 +84,7 @@ def without_instep(steps):
 
 @pytest.mark.parametrize(
     ("meshes", "ending"),
-    [([], "killed"), ([], "stopped"), (["all"] * 2, "killed"), (["all"] * 2, "stopped")],
+    [([], "killed"), ([], "stopped"), (["all", "all"], "killed"), (["experts", "dense"], "stopped")],
     ids=lambda value: value if isinstance(value, str) else f"{len(set(value))} meshes",
 )
 def test_the_job_goes_on(cluster, meshes, ending):

@@ -1,5 +1,7 @@
 //! The processes of one worker, as Python sees them.
 
+use std::time::Duration;
+
 use instep_worker::group::{Group as WorkerGroup, Place};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -22,6 +24,14 @@ pub fn place_in_group(py: Python<'_>) -> PyResult<(usize, usize)> {
 pub fn group(py: Python<'_>) -> PyResult<Option<Group>> {
     WorkerGroup::set_interrupt(check_signals());
     Ok(py.detach(WorkerGroup::of_this_process).map_err(|error| exception(py, error))?.map(Group))
+}
+
+/// Waits for the group's other processes as `join` does with this timeout, which then also holds for exchanges.
+#[pyfunction]
+pub fn await_group(py: Python<'_>, timeout: f64) -> PyResult<()> {
+    WorkerGroup::set_interrupt(check_signals());
+    let timeout = Duration::try_from_secs_f64(timeout).unwrap_or(Duration::MAX);
+    py.detach(|| WorkerGroup::for_join(timeout)).map(drop).map_err(|error| exception(py, error))
 }
 
 #[pymethods]

@@ -93,6 +93,7 @@ fn _native(module: &Bound<'_, PyModule>) -> PyResult<()> {
     module.add_function(wrap_pyfunction!(tensors::fill_tensors, module)?)?;
     module.add_function(wrap_pyfunction!(hooks::checksum_of_gradient, module)?)?;
     module.add_function(wrap_pyfunction!(watch::version_of_dicts, module)?)?;
+    module.add_function(wrap_pyfunction!(group::await_group, module)?)?;
     module.add_function(wrap_pyfunction!(group::group, module)?)?;
     module.add_function(wrap_pyfunction!(group::place_in_group, module)?)?;
     module.add_class::<group::Group>()?;

@@ -69,10 +69,13 @@ def own_rows(count: int, mesh: Any) -> range:
     return range(min(process * each, count), min((process + 1) * each, count))
 
 
-def distributed(local: Any, shape: tuple[int, ...], mesh: Any, *, by_rows: bool) -> Any:
-    """The `DTensor` of a contiguous local part. This calls no collective."""
+def c_strides(shape: tuple[int, ...]) -> tuple[int, ...]:
+    return tuple(math.prod(shape[axis + 1 :]) for axis in range(len(shape)))
+
+
+def distributed(local: Any, shape: tuple[int, ...], mesh: Any, strides: tuple[int, ...], *, by_rows: bool) -> Any:
+    """The `DTensor` of a local part, given the whole tensor's shape and strides. This calls no collective."""
     module = sys.modules["torch.distributed.tensor"]
-    strides = tuple(math.prod(shape[axis + 1 :]) for axis in range(len(shape)))
     placement = module.Shard(0) if by_rows else module.Replicate()
     return module.DTensor.from_local(local, mesh, [placement], shape=sys.modules["torch"].Size(shape), stride=strides)
 
@@ -83,6 +86,7 @@ def with_local_part(tensor: T, local: Any) -> T:
         return local  # type: ignore[no-any-return]
     like: Any = tensor
     if local.dtype != like.dtype:
-        return distributed(local, like.shape, like.device_mesh, by_rows=like.placements[0].is_shard())  # type: ignore[no-any-return]
+        by_rows = like.placements[0].is_shard()
+        return distributed(local, like.shape, like.device_mesh, c_strides(like.shape), by_rows=by_rows)  # type: ignore[no-any-return]
     # This takes a tenth of the time of `from_local`, and is done for every gradient in every step.
     return type(like)(local, like._spec, requires_grad=False)  # type: ignore[no-any-return]

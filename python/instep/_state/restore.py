@@ -15,6 +15,9 @@ from .._arrays.jax import to_jax
 from .._arrays.tensors import Array, Layout, from_torch, is_torch, numpy_dtype, overlapping, to_torch
 from .._errors import StateMismatch
 
+Sharing = list[list[tuple[int, int, list[int]]]]
+"""For each block of memory, the index, offset and strides of each array in it, in bytes. A plain array has none."""
+
 
 @dataclass(slots=True)
 class Entry:
@@ -116,10 +119,10 @@ class _Claims:
         return True
 
 
-def restore_arrays(entries: list[Entry], sharing: str) -> list[Any]:
+def restore_arrays(entries: list[Entry], sharing: str, of_shards: Sharing | None = None) -> list[Any]:
     """Returns each entry's value: the old one, refilled, or else a new one."""
     groups = []
-    for group in json.loads(sharing or "[]"):
+    for group in json.loads(sharing or "[]") + (of_shards or []):
         members = []
         for index, offset, strides in group:
             saved = entries[index].saved

@@ -9,6 +9,7 @@ from .format_4.constants import Constants
 from .format_4.ties import Format4Ties
 from .origins import Origins
 from .places import Places, places
+from .shard_layouts import ShardLayouts
 from .ties import Targets, Ties
 
 _LAYOUT, _EARLIER_LAYOUT = 6, 5
@@ -36,6 +37,7 @@ class Structure:
         self._current = current
         self._is_loaded_in_place = is_loaded_in_place
         self.origins = Origins(places(state), follows_apply=follows_arrays)
+        self.shards = ShardLayouts(places(state))
         self._ties: Ties | Format4Ties = Ties.at_join(places(current()), is_loaded_in_place=is_loaded_in_place)
         self._constants: Constants | None = None
         self.began_earlier = False
@@ -58,6 +60,7 @@ class Structure:
             "kept": self.origins.kept_json,
             "ties": self._ties.json,
             "layout": None if self.is_format_4 else _EARLIER_LAYOUT if self.began_earlier else _LAYOUT,
+            "shards": self.shards.json(state),
             "boxed": int(isinstance(state, _Box)),
             "data": self.data.json if self.data.all else None,
         }
@@ -70,6 +73,7 @@ class Structure:
         self.began_earlier = root.get("layout") != _LAYOUT
         self.data = DataOrders.from_lists(root.get("data", []))
         self.origins.load(root.get("kept", []))
+        self.shards.load(root.get("shards"))
         self._ties = (Ties.parse if "layout" in root else Format4Ties.parse)(root.get("ties", {}))
 
     def targets(self, old: Places) -> Targets:

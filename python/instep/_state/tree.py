@@ -5,7 +5,6 @@ The tree that is read here is written, and described, in crates/python/src/flatt
 
 import ast
 import contextlib
-import itertools
 import json
 from collections.abc import Callable, Iterator, Mapping
 from typing import Any
@@ -101,23 +100,27 @@ def restore(
     structure: Structure,
     reuse_containers: bool,
     devices: Mapping[str, Any] | None = None,
+    parameter_of: Callable[[str], Any] = lambda _: None,
 ) -> Any:
     """The state that a tree and its arrays describe, made of `old`'s own arrays wherever they fit."""
     remaining = iter(arrays.items())
     entries: list[Entry] = []
     locked = []
-    found = places(old)
-    origins, targets, shards = structure.origins, structure.targets(found), Loading(found)
+    origins, targets, shards = (
+        structure.origins,
+        structure.targets(places(old)),
+        Loading(structure.shards, parameter_of),
+    )
 
     def collect(node: dict[str, Any], old_value: Any, path: Path) -> None:
         name, array = next(remaining)
-        saved = shards.own_part(len(entries), name, node, _with_own_type(array, node.get("dtype")), old_value)
-        entry = Entry(name, node["array"], saved, local_part(old_value))
+        entry = Entry(name, node["array"], _with_own_type(array, node.get("dtype")), local_part(old_value))
         entry.device = (devices or {}).get(name)
         entry.priority = origins.priority(path, old_value)
         entry.may_keep_memory = not targets.is_left_alone(path)
         if "class" in node:
             entry.array_class = classes.find(node["class"])
+        shards.cut(len(entries), path, node, entry, old_value)
         entries.append(entry)
         # One that `apply` has replaced may be a constant of the program, and stays as it is.
         if reuse_containers and origins.is_kept(path) and (owner := locked_owner(old_value)) is not None:
@@ -126,7 +129,7 @@ def restore(
     # Which array may keep its memory depends on all the others, so they are gathered before any is written.
     _Walk(collect, None, targets, reuse_containers=False).restore(tree, old)
     with _unlocked(locked):
-        values = itertools.starmap(shards.whole, enumerate(restore_arrays(entries, sharing)))
+        values = iter(shards.wholes(restore_arrays(entries, sharing, shards.sharing())))
     return _Walk(lambda *_: next(values), classes, targets, reuse_containers=reuse_containers).restore(tree, old)
 
 

@@ -47,7 +47,7 @@ impl<R: Replica> AnyJob<R> {
         if Place::of_this_process()?.is_some() {
             options.interrupt.take().into_iter().for_each(Group::set_interrupt);
         }
-        match Group::within(options.timeout)? {
+        match Group::for_join(options.timeout)? {
             Some(group) => GroupJob::join(group, replica, options).map(Self::Grouped).map_err(unboxed),
             None => Job::join(replica, options).map(Self::Plain),
         }

@@ -205,7 +205,14 @@ impl Group {
         Self::within(Options::DEFAULT_TIMEOUT)
     }
 
-    pub(super) fn within(timeout: Duration) -> Result<Option<&'static Self>, Error> {
+    /// The same for a process that is about to join. From now on it waits at most this long for the others.
+    pub fn for_join(timeout: Duration) -> Result<Option<&'static Self>, Error> {
+        Ok(Self::within(timeout)?.inspect(|group| {
+            group.with_state(|state| (state.timeout, state.stage) = (timeout, Stage::BetweenSteps));
+        }))
+    }
+
+    fn within(timeout: Duration) -> Result<Option<&'static Self>, Error> {
         static CONNECTING: Mutex<()> = Mutex::new(());
         let _alone = CONNECTING.lock();
         if let Some(group) = GROUP.get() {
@@ -336,10 +343,6 @@ impl Group {
 
     pub(super) fn set_stage(&self, stage: Stage) {
         self.with_state(|state| state.stage = stage);
-    }
-
-    pub(super) fn set_timeout(&self, timeout: Duration) {
-        self.with_state(|state| state.timeout = timeout);
     }
 
     pub(super) fn members(&self) -> Arc<[String]> {

@@ -127,8 +127,6 @@ impl<R: Replica> GroupJob<R> {
         scale_up(&mut options, cut)?;
         let pace = pace_of(&options)?;
         let (round_partial_sums, is_additive) = (options.round_partial_sums, options.additive);
-        group.set_timeout(options.timeout);
-        group.set_stage(Stage::BetweenSteps);
         let (local, mut on_commit) = (Local::new(group, replica), options.on_commit.take());
         let attachment = local.attachment.clone();
         let role = if group.process() == 0 {

@@ -84,13 +84,17 @@ class Devices:
             return tensor.device
         if path in self._places:
             return self._device_at(self._places[path])
-        number = path.partition("/state/")[2].partition("/")[0]
-        if path.startswith("optimizer") and number.isdecimal() and int(number) < len(self.of_parameters):
-            is_beside = is_with_model or self._has_counts_beside[int(number)]
-            return self.of_parameters[int(number)] if is_beside else _CPU
+        if (number := self.parameter_of(path)) is not None:
+            return self.of_parameters[number] if is_with_model or self._has_counts_beside[number] else _CPU
         if not is_with_model:
             return _CPU
         return self.of_parameters[0] if tensor.is_cpu else tensor.device
+
+    def parameter_of(self, path: str) -> int | None:
+        """For a tensor in an optimizer's `state`, the number of its parameter."""
+        number = path.partition("/state/")[2].partition("/")[0]
+        is_in_state = path.startswith("optimizer") and number.isdecimal() and int(number) < len(self.of_parameters)
+        return int(number) if is_in_state else None
 
     def _device_at(self, place: int) -> torch.device:
         return _CPU if place == _HOST else self.of_parameters[place]

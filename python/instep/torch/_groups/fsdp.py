@@ -18,6 +18,7 @@ from ..._arrays.view import View, is_distributed
 from ..._errors import Refused, StateMismatch, UnsupportedType, UsageError, wrong_program
 from ..._process.group import gather
 from ..._replica import Update
+from ..._state.shard_layouts import RECORDS_SHARDS
 from ..._step import Step
 from .._program.wire import SHARDED_OVER
 from .processes import processes, refusal
@@ -181,6 +182,7 @@ class Sharding:
     def submit(self, step: Step) -> None:
         if self.is_in_use:
             step.submit(f"{SHARDED_OVER}{processes()}", np.empty(0, np.int32), "max")
+            step.submit(RECORDS_SHARDS, np.empty(0, np.int32), "max")
 
     def begin_apply(self, update: Update) -> None:
         """An optimizer's rounding may depend on where the shards end, so a step is replayed as it was taken."""

@@ -27,7 +27,7 @@ class Extra:
 
     def __init__(self, name: str, part: Any, buffers: Buffers | None = None) -> None:
         self._name = name
-        self._part = part
+        self.part = part
         self.is_module = isinstance(part, torch.nn.Module)
         is_plain = self.is_module and type(part).state_dict is torch.nn.Module.state_dict
         self._tree = ModuleTree(part) if is_plain and not any(it._state_dict_hooks for it in part.modules()) else None
@@ -43,7 +43,7 @@ class Extra:
 
     def state_dict(self) -> Any:
         if self._tree is None:
-            return _without_collected(self._part.state_dict())
+            return _without_collected(self.part.state_dict())
         state, shadows = self._tree.state_dict(), self._shadows()
         if shadows:
             held = {name: shadows[id(it)] for name, it in state.items() if _is_shadowed(it, shadows)}
@@ -59,9 +59,9 @@ class Extra:
 
     def load_state_dict(self, state: Any) -> None:
         if self.is_module:
-            check_same_tensors(self._name, self._part.state_dict(), state)
-            adopt_layouts(self._part, state)
-        self._part.load_state_dict(state)
+            check_same_tensors(self._name, self.part.state_dict(), state)
+            adopt_layouts(self.part, state)
+        self.part.load_state_dict(state)
 
     def with_own_objects(self) -> Any:
         """Like `state_dict`, with the very containers and tensors that the part holds."""
@@ -69,8 +69,8 @@ class Extra:
 
     def read_quickly(self) -> tuple[object, dict[str, torch.Tensor]]:
         """Its state as a tree and further tensors. A deep module's `state_dict` would take milliseconds."""
-        if isinstance(self._part, GradScaler):
-            return (self.state_dict(), len(getattr(self._part, "_per_optimizer_states", ()))), {}
+        if isinstance(self.part, GradScaler):
+            return (self.state_dict(), len(getattr(self.part, "_per_optimizer_states", ()))), {}
         if self._tree is None:
             return self.state_dict(), {}
         tree = self._tree.current()

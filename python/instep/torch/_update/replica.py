@@ -17,6 +17,7 @@ from ..._step import Step
 from .._attributes import Objects, hooks_of
 from .._checks import rehearsal
 from .._checks.constants import Constants
+from .._checks.first_values import check_processes_begin_alike
 from .._checks.guard import Guard
 from .._checks.unsaved_averages import Averages
 from .._devices import device_state
@@ -163,6 +164,14 @@ class Training(Trained):
 
     def _instep_devices(self, arrays: Mapping[str, Array]) -> Mapping[str, torch.device]:
         return self.state.devices.in_snapshot(arrays)
+
+    def _instep_parameter_of(self, name: str) -> torch.Tensor | None:
+        number = self.state.devices.parameter_of(name)
+        return None if number is None else list(self.parameters.values())[number]
+
+    def _instep_check_processes_begin_alike(self) -> None:
+        with self.leftovers.hidden():
+            check_processes_begin_alike(self.state, self.model, is_sharded=self._instep_is_sharded)
 
     def _instep_explain_drift(self) -> str | None:
         return self.state.schedule_functions.explain_drift()
