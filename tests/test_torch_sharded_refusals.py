@@ -184,17 +184,18 @@ def begin_differently(texts, seeds):
 
 # The arrays begin at a multiple of 64 bytes, so one of these lengths would put that between the two seeds' states.
 @pytest.mark.parametrize("length", [1, 17, 33, 49])
-def test_processes_may_begin_with_seeds_and_texts_of_their_own(cluster, length):
-    args = {"texts": ["a" * length, "b" * length], "seeds": [1, 2**64 - 1]}
+def test_processes_may_begin_with_seeds_of_their_own(cluster, length):
+    args = {"texts": ["a" * length] * 2, "seeds": [1, 2**64 - 1]}
     cluster.finish(cluster.host(begin_differently, args=args, processes=2, patience=300))
     assert [event.text for event in cluster.events("ended")] == ["a" * length] * 2
 
 
-def test_initial_states_of_different_sizes_are_refused(cluster):
-    args = {"texts": ["a", "b" * 100], "seeds": [0, 0]}
+@pytest.mark.parametrize("length", [1, 100])
+def test_initial_states_that_differ_are_refused(cluster, length):
+    args = {"texts": ["a", "b" * length], "seeds": [0, 0]}
     host = cluster.host(begin_differently, args=args, processes=2, patience=300)
     assert host.wait(200) != 0
-    assert "the initial states of processes 0 and 1 of this worker differ in `" in host.output()
+    assert 'the initial states of processes 0 and 1 of this worker differ in "extra/note/text"' in host.output()
 
 
 def drop_batch(by, sets_to_none, computes_another):
