@@ -65,7 +65,7 @@ impl AttachedWorker {
 
     fn look_for_hang(&mut self, ending: HostEnding) -> bool {
         let is_in_step = match (self.status.phase(), ending) {
-            (LoopPhase::Elsewhere, _) => false,
+            (LoopPhase::Elsewhere | LoopPhase::LongWork, _) => false,
             // Work after the job's last step may be what the program was run for.
             (LoopPhase::AfterStep(step), HostEnding::JobEnded(end)) => step < end.last,
             // A later step may be the first of a further loop.

@@ -53,7 +53,8 @@ impl Hangs {
                 let each = local.pids().zip(&mut watched.signs).map(|(pid, signs)| signs.is_blocked(pid));
                 each.reduce(|all, one| all & one).unwrap_or(false)
             };
-            if let Some(idle) = watched.watch.look(host, serial, status.timeout(), is_blocked) {
+            let is_in_long_work = status.phase() == LoopPhase::LongWork;
+            if let Some(idle) = watched.watch.look(host, serial, status.timeout(), is_in_long_work, is_blocked) {
                 let why = if host.time_since_notice().is_some() {
                     tidings.send(Tiding::KilledAfterNotice(serial)).ok();
                     "this host has had a notice. Put long work in `with job.aside():`"

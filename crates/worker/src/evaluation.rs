@@ -13,8 +13,9 @@ impl<R: Replica> Job<R> {
     pub fn begin_evaluation(&mut self, label: u64, items: u64) -> Result<LoopPhase, Error> {
         self.machine.begin_evaluation(&mut self.process, label, items)?;
         let phase = self.process.link.status.phase();
-        // A host that is due to end would take a long stay in one step for a hang.
-        self.process.link.status.set_phase(LoopPhase::Elsewhere);
+        if phase != LoopPhase::Elsewhere {
+            self.process.link.status.set_phase(LoopPhase::LongWork);
+        }
         Ok(phase)
     }
 

@@ -20,6 +20,7 @@ const ELSEWHERE: u64 = 0;
 const COMPUTING: u64 = 1;
 const AFTER_STEP: u64 = 2;
 const REPLAYING: u64 = 3;
+const LONG_WORK: u64 = 4;
 
 /// The page of this process's latest `join`, and the process that made that call. A forked child leaves it alone.
 static LATEST: Mutex<Option<Arc<StatusPage>>> = Mutex::new(None);
@@ -38,6 +39,8 @@ pub enum LoopPhase {
     AfterStep(Step),
     /// It is in `apply`, for a step that others computed.
     Replaying,
+    /// It loads the state, or its loop is in a shared evaluation. A member may take any time for those.
+    LongWork,
 }
 
 #[repr(C)]
@@ -111,6 +114,7 @@ impl StatusPage {
             COMPUTING => LoopPhase::Computing(step()),
             AFTER_STEP => LoopPhase::AfterStep(step()),
             REPLAYING => LoopPhase::Replaying,
+            LONG_WORK => LoopPhase::LongWork,
             _ => LoopPhase::Elsewhere,
         }
     }
@@ -202,6 +206,7 @@ impl StatusPage {
         match phase {
             LoopPhase::Elsewhere => fields.phase.store(ELSEWHERE, SeqCst),
             LoopPhase::Replaying => fields.phase.store(REPLAYING, SeqCst),
+            LoopPhase::LongWork => fields.phase.store(LONG_WORK, SeqCst),
             LoopPhase::Computing(step) => {
                 fields.step.store(step.0, SeqCst);
                 fields.first_step.compare_exchange(0, step.0, SeqCst, SeqCst).ok();

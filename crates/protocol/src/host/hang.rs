@@ -20,6 +20,7 @@
 //! | is in a job whose state is disputed | no |
 //! | is on a host with a notice, and a store has every agreed step | yes, since its machine is about to go anyway |
 //! | is no member | if the job has members |
+//! | is a member, and evaluates or loads the state | no, since nobody is removed for taking long there |
 //! | is a member, and some agreed step is not committed | no |
 //! | is a member | if another member has joined since it began to hang |
 //!
@@ -53,6 +54,8 @@ struct Situation {
     hears_leader: bool,
     since_notice: Option<Duration>,
     is_blocked: bool,
+    /// The worker evaluates, or loads the state.
+    is_in_long_work: bool,
 }
 
 /// One worker's stay in one step.
@@ -73,11 +76,13 @@ impl HangWatch {
         host: &Host,
         serial: Serial,
         timeout: Duration,
+        is_in_long_work: bool,
         is_blocked: impl FnOnce() -> bool,
     ) -> Option<Duration> {
         let worker = WorkerId { host: host.cx.id(), serial };
         let (hears_leader, since_notice) = (host.has_live_leader(), host.time_since_notice());
-        let situation = Situation { hears_leader, since_notice, is_blocked: since_notice.is_some() && is_blocked() };
+        let is_blocked = since_notice.is_some() && is_blocked();
+        let situation = Situation { hears_leader, since_notice, is_blocked, is_in_long_work };
         self.look_at(&host.cx.job, situation, worker, timeout)
     }
 
@@ -113,7 +118,7 @@ fn is_replaceable(job: &JobState, host: Situation, worker: WorkerId, members_at_
         return !job.membership.is_empty();
     }
     let has_another_joined = job.membership.workers().any(|it| it != worker && !members_at_start.contains(it));
-    job.pending.is_empty() && has_another_joined
+    !host.is_in_long_work && job.pending.is_empty() && has_another_joined
 }
 
 #[cfg(test)]
@@ -126,7 +131,7 @@ mod tests {
     fn killed_at(before: &str, rank: usize, after: &JobState, hears_leader: bool, timeout: u64) -> Option<u64> {
         let (mut watch, before, timeout) = (HangWatch::default(), record(before), Duration::from_secs(timeout));
         let worker = before.membership.workers().nth(rank).expect("it is a member");
-        let host = Situation { hears_leader, since_notice: None, is_blocked: false };
+        let host = Situation { hears_leader, since_notice: None, is_blocked: false, is_in_long_work: false };
         watch.look_at(&before, host, worker, timeout);
         (0..2_000).find_map(|_| watch.look_at(after, host, worker, timeout)).map(|idle| idle.as_secs())
     }
@@ -135,6 +140,18 @@ mod tests {
     fn a_removed_worker_is_killed_after_its_timeout_and_never_within_a_pause() {
         let times = [1, 600, u64::MAX].map(|timeout| killed_at("AA", 1, &record("A"), true, timeout));
         assert_eq!(times, [Some(45), Some(600), None]);
+    }
+
+    #[test]
+    fn long_work_is_ended_only_once_the_job_has_removed_the_worker() {
+        let host = Situation { hears_leader: true, since_notice: None, is_blocked: false, is_in_long_work: true };
+        let (alone, timeout) = (record("A"), Duration::from_secs(60));
+        let (mut watch, first) = (HangWatch::default(), alone.membership.workers().next().expect("it is a member"));
+        watch.look_at(&alone, host, first, timeout);
+        assert!((0..2_000).all(|_| watch.look_at(&record("AA"), host, first, timeout).is_none()));
+        let removed = record("AA").membership.workers().nth(1).expect("it is a member");
+        let mut watch = HangWatch::default();
+        assert_eq!((0..2_000).find_map(|_| watch.look_at(&alone, host, removed, timeout)), Some(timeout));
     }
 
     #[test]
@@ -164,7 +181,8 @@ mod tests {
             (HangWatch::default(), record("AA").membership.workers().nth(1).expect("it is a member"));
         (1..500).find(|second| {
             let since_notice = Some(Duration::from_secs(*second));
-            let host = Situation { hears_leader, since_notice, is_blocked: is_blocked_at(*second) };
+            let host =
+                Situation { hears_leader, since_notice, is_blocked: is_blocked_at(*second), is_in_long_work: false };
             watch.look_at(job, host, worker, Duration::from_secs(600)).is_some()
         })
     }
