@@ -4,6 +4,7 @@ Such an average is a tensor with a parameter's shape that mixes its old value wi
 (`is_average.py`). A few elements of one parameter are compared in each of the model's largest parts. An average may
 cover any other, so a process also surveys all parameters in its first steps, and watches those that seem to have one.
 Of a vector as long as all parameters together, those at that parameter's place are. A NumPy array counts as a tensor.
+An average of a sharded parameter may have this process's rows, or all of them.
 
 An average that `apply` updates is left to `instep._checks.outside`, which knows whether it is saved.
 """
@@ -22,7 +23,7 @@ import torch
 
 from ... import _native
 from ..._arrays.tensors import Array
-from ..._arrays.view import local_part
+from ..._arrays.view import View, local_part
 from ..._errors import changed_state
 from .._program.optimizers import parameters_of
 from .._program.search import PLAIN_TENSORS, Found, Reference, Search
@@ -97,9 +98,10 @@ class Averages(Check):
         read_state: Callable[[], object],
         search: Search | None = None,
     ) -> None:
-        self._everything: list[torch.Tensor] = list(map(local_part, model.parameters()))
+        self._everything: list[torch.Tensor] = list(model.parameters())
         self._read_state = read_state
-        shapes = Counter(parameter.shape for parameter in self._everything)
+        views = [View.of(each, "") for each in self._everything]
+        shapes = Counter(each.local.shape for each in views)
         usable = {
             name: local
             for name, parameter in parameters.items()
@@ -114,10 +116,10 @@ class Averages(Check):
             sizes[part] += usable[name].numel()
         parts = dict.fromkeys([*list(by_part)[:1], *(part for part, _ in sizes.most_common(_MOST_PARTS))])
         self._parameters = [_AveragesOf(by_part[part], usable[by_part[part]], self._everything) for part in parts]
-        self._shapes = {shape for each in self._parameters for shape in each.places} | {
-            it.shape for it in usable.values()
-        }
-        self._survey = _Survey({name: it for name, it in usable.items() if name not in map(by_part.get, parts)})
+        rows = {it.shape: _slice(it.rows) for it in views if it.rows and it.shape != it.local.shape}
+        self._shapes = {shape for each in self._parameters for shape in each.places}
+        self._shapes |= {it.shape for it in usable.values()} | rows.keys()
+        self._survey = _Survey({name: it for name, it in usable.items() if name not in map(by_part.get, parts)}, rows)
         self.search = search or Search(optimizer, self._shapes)
 
     def begin_loop(self) -> None:
@@ -166,7 +168,9 @@ class Averages(Check):
 class _Survey:
     """Finds a parameter that seems to have an average. A tensor is compared with the one that it is most like."""
 
-    def __init__(self, parameters: Mapping[str, torch.Tensor]) -> None:
+    def __init__(self, parameters: Mapping[str, torch.Tensor], rows: Mapping[tuple[int, ...], slice]) -> None:
+        """`rows` are this process's, by the whole shapes of sharded parameters."""
+        self._rows = rows
         self._parameters = dict(parameters)
         self._names: dict[tuple[int, ...], list[str]] = {}
         for name, parameter in parameters.items():
@@ -203,7 +207,8 @@ class _Survey:
             self._known = _addresses(saved)
             self._tensors = [weakref.ref(each) for each in others if each.data_ptr() not in self._known]
         tensors = [it for reference in self._tensors if (it := reference()) is not None]
-        return _by_shape([*tensors, *(each for each in arrays if each.data_ptr() not in self._known)])
+        tensors += [each for each in arrays if each.data_ptr() not in self._known]
+        return _by_shape(tensors + [it.detach()[self._rows[it.shape]] for it in tensors if it.shape in self._rows])
 
     @np.errstate(all="ignore")
     def _look(self, shape: tuple[int, ...], tensors: list[torch.Tensor]) -> None:
@@ -451,14 +456,20 @@ def fits_a_tensor(array: Array) -> bool:
 
 
 def _places(parameter: torch.Tensor, everything: Sequence[torch.Tensor]) -> dict[tuple[int, ...], slice | None]:
-    """The shapes that an average may have. For each vector of many parameters, where this one is in it."""
+    """The shapes that an average may have. For each that has more than the local part, where that is in it."""
     places: dict[tuple[int, ...], slice | None] = {}
-    # The local part of a sharded parameter requires no gradient itself.
-    trained = [each for each in everything if each.requires_grad] if parameter.requires_grad else everything
-    for listed in everything, trained:
-        start = sum(each.numel() for each in takewhile(lambda each: each is not parameter, listed))
-        places[(sum(each.numel() for each in listed),)] = slice(start, start + parameter.numel())
-    return places | {parameter.shape: None}
+    whole = next((each for each in everything if local_part(each) is parameter), parameter)
+    view = View.of(whole, "")
+    for listed in everything, [each for each in everything if each.requires_grad or not whole.requires_grad]:
+        count = len(list(takewhile(lambda each: each is not whole, listed)))
+        for tensors, first in (listed, view.elements.start), (list(map(local_part, listed)), 0):
+            start = first + sum(each.numel() for each in tensors[:count])
+            places[(sum(each.numel() for each in tensors),)] = slice(start, start + parameter.numel())
+    return places | ({view.shape: _slice(view.rows)} if view.rows else {}) | {parameter.shape: None}
+
+
+def _slice(rows: range) -> slice:
+    return slice(rows.start, rows.stop)
 
 
 def _is_usable(tensor: torch.Tensor) -> bool:
