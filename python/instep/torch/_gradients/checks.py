@@ -78,7 +78,11 @@ class Gradients:
                 self._add_hooks(index, parameter)
         self._sharded = [index for index, each in enumerate(self._parameters) if is_distributed(each)]
         # FSDP adds to a gradient without calling the parameter's hook first.
-        self._sharding.watch({id(self._parameters[it]): partial(self._hooks.before_pass, it) for it in self._sharded})
+        shards = {id(self._parameters[index]): index for index in self._sharded}
+        self._sharding.watch(
+            {key: partial(self._hooks.before_pass, index) for key, index in shards.items()},
+            {key: partial(self.note_pass, index) for key, index in shards.items() if self._has_several_optimizers},
+        )
 
     def _add_hooks(self, index: int, parameter: Any) -> None:
         """A frozen parameter is thawed for this, since the loop may thaw it in the middle of any step."""

@@ -6,6 +6,7 @@ other, reads its private attributes.
 
 import contextlib
 import functools
+import itertools
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from typing import Any
@@ -118,10 +119,13 @@ class Sharding:
                 module.reset_iter_state()
                 self._was_interrupted = True
 
-    def watch(self, before_adding: Mapping[int, Callable[[None], object]]) -> None:
+    def watch(
+        self, before_adding: Mapping[int, Callable[[None], object]], held_back: Mapping[int, Callable[[], object]]
+    ) -> None:
         """Until `close`, weighs each process's gradients, and follows the passes.
 
         `before_adding` has, by a parameter's `id`, what to call before FSDP adds to that one's gradient.
+        `held_back` has what to call instead of its hooks after a pass whose gradients FSDP does not reduce yet.
         """
 
         def before_forward(module: torch.nn.Module, *_: object) -> None:
@@ -139,6 +143,8 @@ class Sharding:
             for each in unit.fsdp_params:
                 if hook := before_adding.get(id(each.sharded_param)):
                     hook(None)
+                if not unit.reduce_grads and (note := held_back.get(id(each.sharded_param))) and _holds_gradient(each):
+                    note()
             type(unit).post_backward(unit, *args)
 
         uncompiled: Any = torch.compiler.disable
@@ -173,7 +179,7 @@ class Sharding:
                 "weights\nhint: set it before join()"
             )
         self._shares.check()
-        if any(getattr(holder, name) is not None for holder, name in self._held_gradients()):
+        if any(map(_holds_gradient, self._parameters)):
             raise wrong_program(
                 "FSDP still holds gradients back, which this step would miss\n"
                 "hint: call set_requires_gradient_sync(True) before the step's last backward()"
@@ -200,17 +206,22 @@ class Sharding:
         """Drops the gradients that FSDP holds back, which it would add to the next step's."""
         self._end_interrupted_passes()
         self._shares.step, self._was_interrupted = None, False
-        for holder, name in self._held_gradients():
+        for holder, name in itertools.chain.from_iterable(map(_places_of_gradient, self._parameters)):
             if getattr(holder, name) is not None:
                 setattr(holder, name, None)
 
-    def _held_gradients(self) -> Iterator[tuple[object, str]]:
-        for parameter in self._parameters:
-            if hasattr(parameter, "_unsharded_param"):
-                yield parameter._unsharded_param, "grad"
-            # Some versions of PyTorch move a gradient here when they convert it.
-            if hasattr(parameter, "unsharded_accumulated_grad"):
-                yield parameter, "unsharded_accumulated_grad"
+
+def _places_of_gradient(parameter: Any) -> Iterator[tuple[object, str]]:
+    """Where FSDP may hold the gradient of one of its parameters back."""
+    if hasattr(parameter, "_unsharded_param"):
+        yield parameter._unsharded_param, "grad"
+    # Some versions of PyTorch move a gradient here when they convert it.
+    if hasattr(parameter, "unsharded_accumulated_grad"):
+        yield parameter, "unsharded_accumulated_grad"
+
+
+def _holds_gradient(parameter: Any) -> bool:
+    return any(getattr(holder, name) is not None for holder, name in _places_of_gradient(parameter))
 
 
 class _Shares:
