@@ -11,9 +11,10 @@ import numpy as np
 import torch
 
 from ..._arrays.view import View, is_distributed, local_part
-from ..._errors import Refused, wrong_program
+from ..._errors import Refused, UsageError
 from ..._process.group import gather
 from ..._step import Step
+from .._groups.ddp import wrappers_switched_off
 from .._groups.reducing import Reducer
 from .._program.optimizers import check_is_real
 from .._program.wire import GRADIENT, gradient_type
@@ -132,19 +133,19 @@ class GroupGradients(SentGradients):
         """FSDP leaves out the parameters that have no gradient, so it may have added one's gradient to another's."""
         for index in self._sharded:
             if len(set(firings[index])) > 1:
-                raise wrong_program(
+                raise UsageError(
                     f"the processes have computed the gradient of {self._names[index]} {firings[index]} times in this "
                     f"step, {_MIXED_UP}"
                 )
         if len(orders) > 1:
-            raise wrong_program(f"the processes have used different parameters in some pass of this step, {_MIXED_UP}")
+            raise UsageError(f"the processes have used different parameters in some pass of this step, {_MIXED_UP}")
 
     def _check_same_edits(self, edits: Sequence[_Edits]) -> None:
         for index, passes in sorted({key for own in edits for key in own}):
             factors = [it for own in edits if (it := own.get((index, passes), 1)) is not None]
             tolerance = max(1e-3, 2 * torch.finfo(gradient_type(self._parameters[index])).eps)
             if not all(math.isclose(it, factors[0], rel_tol=tolerance) for it in factors):
-                raise wrong_program(
+                raise UsageError(
                     f"only some processes have cleared or divided the gradient of {self._names[index]}. A shard's "
                     "gradient is already the group's, so the batch would count differently in different rows\nhint: "
                     "call zero_grad() in all processes or in none, on the same parameters. To leave one process's "

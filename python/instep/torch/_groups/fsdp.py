@@ -168,7 +168,7 @@ class Sharding:
         """Raises `UsageError` unless the shards' gradients are the weighted mean of all that the processes computed."""
         self._end_interrupted_passes()
         if self._was_interrupted:
-            raise wrong_program(
+            raise UsageError(
                 "an exception has ended a pass of the sharded model, so FSDP has lost some of this step's gradients\n"
                 "hint: call step.abort() where the loop catches it"
             )
@@ -291,12 +291,15 @@ def check_weight_is_unchanged(step: Step, used: float) -> None:
 
 
 def _meet(label: str, number: float) -> list[float]:
-    """A process that is at another call would leave this one in a collective for good."""
+    """A process that is at another call would leave this one in a collective for good.
+
+    That may be an accident of one process, so the error ends only this worker.
+    """
     try:
         return gather(label, float(number))
     except (Refused, UsageError) as error:
         reason = str(error).partition("\nhint:")[0]
-        raise wrong_program(f"this process makes {label}, and another does not: {reason}\n{_SAME_PASSES}") from None
+        raise UsageError(f"this process makes {label}, and another does not: {reason}\n{_SAME_PASSES}") from None
 
 
 def _is_sharded(module: torch.nn.Module) -> bool:
