@@ -3,6 +3,7 @@
 FSDP has already reduced the gradient of a sharded parameter when its hook fires. `Reducer` reduces the others.
 """
 
+import contextlib
 import math
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -45,6 +46,12 @@ class GroupGradients(SentGradients):
         indices = {id(each): index for index, each in enumerate(self._parameters) if not is_distributed(each)}
         self._replicated = [indices[id(it)] for it in training.model.parameters() if id(it) in indices][::-1]
         self._reducer = Reducer(self._parameters, self._send_part) if self._replicated else None
+        self._undo = contextlib.ExitStack()
+        self._undo.enter_context(wrappers_switched_off(self._parameters))
+
+    def close(self) -> None:
+        super().close()
+        self._undo.close()
 
     def _after_pass(self, index: int) -> Callable[[torch.Tensor], None]:
         hook = super()._after_pass(index)

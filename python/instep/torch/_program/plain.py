@@ -51,9 +51,7 @@ def plain_model(model: torch.nn.Module) -> torch.nn.Module:
         return plain_model(inner._orig_mod)
     # Accelerate wraps every model so, for the group that `instep run` describes. The job combines the gradients.
     if isinstance(model, torch.nn.parallel.DistributedDataParallel):
-        model.require_backward_grad_sync = model.require_forward_param_sync = False
-        # With `static_graph`, the first backward pass would synchronise all the same, and fail.
-        model._static_graph_delay_allreduce_enqueued = True
+        switch_off(model)
         return plain_model(model.module)
     children = {name: child if child is None else plain_model(child) for name, child in model._modules.items()}
     if all(children[name] is child for name, child in model._modules.items()):
@@ -64,6 +62,12 @@ def plain_model(model: torch.nn.Module) -> torch.nn.Module:
     vars(view).update(get_extra_state=model.get_extra_state, set_extra_state=model.set_extra_state)
     vars(view)[_ORIGINAL] = model
     return view
+
+
+def switch_off(wrapper: torch.nn.parallel.DistributedDataParallel) -> None:
+    wrapper.require_backward_grad_sync = wrapper.require_forward_param_sync = False
+    # With `static_graph`, the first backward pass would synchronise all the same, and fail.
+    wrapper._static_graph_delay_allreduce_enqueued = True
 
 
 def original_of(module: torch.nn.Module) -> torch.nn.Module:
