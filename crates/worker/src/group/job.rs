@@ -20,7 +20,7 @@ use super::meeting::{Call, Deeds, Word};
 use super::orders::{Attachment, Following, Local, Located, Order, boxed, hand_out, unboxed};
 use super::pulse::share_notice;
 use super::shares::Cut;
-use super::submissions::Submissions;
+use super::submissions::{Submissions, check_can_be_combined};
 use crate::job::{pace_of, upcoming};
 use crate::notice::Notice;
 use crate::passes::{KeptSum, check_is_additive};
@@ -360,6 +360,7 @@ impl<R: Replica> GroupJob<R> {
     ) -> Result<(Reserved, &mut [u8]), Error> {
         check_name(name)?;
         part.as_ref().map_or(Ok(()), |part| check_part(name, shape, part))?;
+        check_can_be_combined(name, dtype, op)?;
         if self.is_additive {
             check_is_additive(name, dtype, op)?;
         }

@@ -17,11 +17,22 @@ use super::shares::Cut;
 use super::table::{Declaration, Entry, Record, Table};
 use crate::passes::{KeptSum, combine};
 use crate::shm::Arena;
-use crate::step::{fractional_weight_error, too_many_tensors_error};
-use crate::{Error, Op, Rank};
+use crate::step::too_many_tensors_error;
+use crate::{DType, Error, Op, Rank};
 
 /// How long a process sleeps before it tries again for a lock whose holder is not running.
 const REST: Duration = Duration::from_micros(200);
+
+/// A group finishes its own mean in the tensor's type, and the hosts then average those.
+pub fn check_can_be_combined(name: &str, dtype: DType, op: Op) -> Result<(), Error> {
+    if dtype.is_integer() && matches!(op, Op::Mean | Op::SampleMean) {
+        return Err(Error::Misuse(format!(
+            "{name:?} is a mean of integers, which a worker of several processes would round down twice\n\
+             hint: submit it as floats, or as a sum"
+        )));
+    }
+    Ok(())
+}
 
 pub struct Submissions {
     group: &'static Group,
@@ -149,7 +160,7 @@ impl Submissions {
             return Err(Error::Misuse(flaw));
         }
         if signature.op.fixes_weight() {
-            self.publish_weight(arena, &signature)?;
+            self.publish_weight(arena)?;
         }
         if !entry.tensor.is_in_parts {
             drop(log);
@@ -178,11 +189,8 @@ impl Submissions {
         self.samples.iter().zip(&self.table.weights).map(weight)
     }
 
-    /// Every process has submitted this mean, so no weight can change any more.
-    fn publish_weight(&self, arena: &Arena, mean: &Signature) -> Result<(), Error> {
-        if mean.op == Op::SampleMean && mean.dtype.is_integer() && !self.weights().all(Weight::is_whole) {
-            return Err(fractional_weight_error());
-        }
+    /// Every process has submitted a mean, so no weight can change any more.
+    fn publish_weight(&self, arena: &Arena) -> Result<(), Error> {
         if let Some(kept) = &self.kept {
             arena.set_weight(kept.weight_with(self.weights().sum())?);
         } else if self.table.weights.iter().any(Option::is_some) {
