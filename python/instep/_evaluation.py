@@ -57,7 +57,9 @@ def _compute(fn: Evaluator, share: range, is_sharded: bool) -> Sums:
             own += [last] if process < extra else []
     else:
         items = share[process * each + min(process, extra) :][: each + (process < extra)]
-        own = [_as_sums(fn(items))] if items else []
+        # One that gets no item repeats another's, since `fn` may need all processes, as for a sharded teacher.
+        sums = _as_sums(fn(items or share[:1]))
+        own = [sums] if items else []
     total: Sums = {}
     for sums in itertools.chain.from_iterable(gather("the sums of an evaluation", own)):
         for key, number in sums.items():

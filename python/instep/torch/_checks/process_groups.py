@@ -2,28 +2,34 @@
 
 A group of one gives the right answer where each worker has everything: in an evaluation, and in the optimizer's step.
 See journal/scripts-from-ddp.md. In a worker of several processes, `_groups/sums.py` says what `apply` may call.
+`job.evaluate` cuts its items among such a worker's processes and adds their sums up, so its function may call none.
 """
 
 import contextlib
 import functools
 import sys
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from types import FrameType
 from typing import Any
 
 import torch
 
 from ..._errors import UsageError
+from ..._evaluation import Evaluator
 from ..._native import note_wrong_arguments
 from .._groups import sums
 from .._groups.processes import processes
 from .check import Check
 
 _WITHOUT_DATA = {"barrier", "monitored_barrier_", "check_for_nan"}
-_OWN_USE = (
+_FOR_THE_MODEL = (
     *("torch.distributed.fsdp.", "torch.distributed.tensor.", "instep.torch._groups."),
-    *("torch.nn.parallel.", "torch.autograd.graph.", "torch.distributed.checkpoint."),
+    *("torch.nn.parallel.", "torch.autograd.graph.", "torch.distributed.checkpoint.", "transformers.generation."),
+)
+"""These modules call collectives to run or to save a model, and combine no results."""
+_OWN_USE = (
+    *_FOR_THE_MODEL,
     *("accelerate.data_loader.", "accelerate.utils.random.", "transformers.", "torchmetrics."),
     *("lightning.", "lightning_fabric.", "pytorch_lightning."),
 )
@@ -52,6 +58,7 @@ class Collectives(Check):
         """A call since the last gradients that was allowed because the model was not in training mode."""
         self._permits = 0
         self._orders_sums = False
+        self._is_in_a_share = False
         self._undo = contextlib.ExitStack()
 
     def watch(self) -> None:
@@ -78,6 +85,18 @@ class Collectives(Check):
             yield
         finally:
             self._permits -= 1
+
+    def for_a_share(self, evaluate: Evaluator) -> Evaluator:
+        """The function of `job.evaluate`, in which a group's collectives are refused."""
+
+        def evaluate_alone(items: range) -> Mapping[str, Any]:
+            self._is_in_a_share = True
+            try:
+                return evaluate(items)
+            finally:
+                self._is_in_a_share = False
+
+        return evaluate_alone if processes() > 1 and callable(evaluate) else evaluate
 
     @contextlib.contextmanager
     def in_apply(self) -> Iterator[None]:
@@ -116,7 +135,9 @@ class Collectives(Check):
         self._undo.callback(setattr, operations, "PartialState", original)
 
     def _check(self, what: str) -> None:
-        if self._permits or not _is_programs_call(sys._getframe(1)):
+        if self._is_in_a_share and _is_programs_call(sys._getframe(1), _FOR_THE_MODEL):
+            raise _refusal_in_a_share(what)
+        if self._permits or not _is_programs_call(sys._getframe(1), _OWN_USE):
             return
         if self._model.training or not self._trains_in_training_mode:
             raise _refusal(what)
@@ -133,16 +154,25 @@ def _refusal(what: str) -> UsageError:
     )
 
 
+def _refusal_in_a_share(what: str) -> UsageError:
+    note_wrong_arguments()
+    return UsageError(
+        f"the function of job.evaluate has called {what}. The job adds the processes' sums up itself, so each item "
+        f"would count {processes()} times\nhint: delete the call, and return this process's own sums. Make a metric of "
+        "torchmetrics with sync_on_compute=False"
+    )
+
+
 @functools.cache
 def _collective_operators() -> list[str]:
     names = (name.partition("::") for name in torch._C._dispatch_get_all_op_names())
     return [name for namespace, _, name in names if namespace == "c10d" and name not in _WITHOUT_DATA]
 
 
-def _is_programs_call(frame: FrameType | None) -> bool:
+def _is_programs_call(frame: FrameType | None, own_use: tuple[str, ...]) -> bool:
     while frame is not None:
         module = f"{frame.f_globals.get('__name__')}."
-        if module.startswith(_OWN_USE):
+        if module.startswith(own_use):
             return False
         if not module.startswith(_PASSING_ON):
             return True
