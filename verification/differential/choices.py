@@ -29,7 +29,16 @@ _LOOPS = _COMMON | {
     "ending": "advance commit",
 }
 # Under "uneven", each worker takes another time for a sample, and those times change in the middle of the job.
-_STEPS = _LOOPS | {"schedule": _LOOPS["schedule"] + " on_apply", "overlap": "yes no", "additive": "no yes uneven"}
+_STEPS = _LOOPS | {
+    "schedule": _LOOPS["schedule"] + " on_apply",
+    "overlap": "yes no",
+    "additive": "no yes uneven",
+    # These keep views of the weights in the state: from before `join`, or from a step on.
+    "optimizer": _LOOPS["optimizer"] + " with_views",
+    "extra": _LOOPS["extra"] + " views late_views",
+}
+# Under "last_pass", the loop tells FSDP or a wrapper of DDP to combine the gradients only in a step's last pass.
+_GROUPS = {"group_size": "2 3 4", "sharded": "yes no partly", "meshes": "one two", "sync": "no last_pass"}
 _TRAINERS = _COMMON | {
     # Under "split" a step has a single batch, so all workers but one are idle.
     "sizes": "accumulated split ranks",
@@ -46,7 +55,7 @@ _TRAINERS = _COMMON | {
 }
 _FRONTS = {
     "loop": _STEPS | {"accelerate": "no yes"},
-    "groups": _STEPS | {"group_size": "2 3 4", "sharded": "yes no"},
+    "groups": _STEPS | _GROUPS,
     "diloco": _LOOPS | {"weight": "no tokens zero", "until": "exact rounded", "local": "optimizer no"},
     "trainer": _TRAINERS
     | {"schedule": "no linear cosine", "metrics": "loss computed", "callback": "no early_stopping window"},
@@ -71,7 +80,7 @@ _EXCLUSIONS = [
     # `join` refuses it.
     Exclusion("loop groups", {"additive": "yes uneven", "sizes": "batch"}),
     # A sharded group takes a micro-batch for each of its processes at a time, and the global batch is 8.
-    Exclusion("groups", {"sharded": "yes", "group_size": "3", "sizes": "micro_batch"}),
+    Exclusion("groups", {"sharded": "yes partly", "group_size": "3", "sizes": "micro_batch"}),
     # The manual does not say whether local steps that are dropped leave a trace in the inner optimizer's moments.
     Exclusion("diloco", {"optimizer": "momentum adamw portable handwritten", "event": "kill loss pause"}),
     Exclusion("diloco", {"optimizer": "momentum adamw portable handwritten", "evaluation": "aside"}),

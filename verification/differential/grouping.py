@@ -10,8 +10,9 @@ from typing import Any
 
 import torch
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import FSDPModule, fully_shard
 from torch.distributed.tensor import DTensor, distribute_tensor
+from torch.nn.parallel import DistributedDataParallel
 
 from .case import Case
 
@@ -46,10 +47,20 @@ def is_head() -> bool:
 
 
 def shard(model: Any, case: Case) -> None:
-    mesh = init_device_mesh("cpu", (int(case["group_size"]),))
+    modules = [model.first, model.second] + ([] if case["sharded"] == "partly" else [model])
     # FSDP needs tied weights to be in one module of its own.
-    for module in [model] if case["model"] == "tied" else [model.first, model.second, model]:
-        fully_shard(module, mesh=mesh)
+    for index, module in enumerate([model] if case["model"] == "tied" else modules):
+        name = "experts" if case["meshes"] == "two" and index == 1 else "dense"
+        fully_shard(module, mesh=init_device_mesh("cpu", (int(case["group_size"]),), mesh_dim_names=(name,)))
+
+
+def set_sync(model: Any, *, is_on: bool) -> None:
+    """As a loop that accumulates gradients does, under DDP or FSDP."""
+    if isinstance(model, DistributedDataParallel):
+        model.require_backward_grad_sync = is_on
+    for module in model.modules():
+        if isinstance(module, FSDPModule):
+            module.set_requires_gradient_sync(is_on, recurse=False)
 
 
 def cut_like(own: Any, value: Any) -> Any:

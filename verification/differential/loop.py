@@ -20,7 +20,7 @@ from .case import STEPS_IN_EPOCH, Case
 from .compiling import compile_step
 from .cues import Launch
 from .data import HELD_OUT, loader_options, numbers_of, sharded
-from .grouping import in_a_group
+from .grouping import in_a_group, set_sync
 from .recipe import CLIP, Recipe
 from .stages import Stage, first_position, sizes_of, stages_of
 
@@ -39,8 +39,10 @@ def _train(launch: Launch) -> None:
         recipe.load_checkpoint()
     if case["model"] == "compiled":
         recipe.model.second = torch.compile(recipe.model.second, backend="eager", dynamic=True)
+    if case.has("sync") and not case.has("sharded"):
+        recipe.wrapped = torch.nn.parallel.DistributedDataParallel(recipe.model)
     scaler = torch.amp.GradScaler("cpu", growth_interval=5) if case.has("scaler") else None
-    model, optimizers, schedulers = recipe.model, recipe.optimizers, recipe.schedulers
+    model, optimizers, schedulers = recipe.wrapped, recipe.optimizers, recipe.schedulers
     backward: Any = torch.Tensor.backward
     if case.has("accelerate"):
         from accelerate import Accelerator
@@ -101,7 +103,9 @@ def _options(launch: Launch, recipe: Recipe) -> dict[str, Any]:
     if case.has("clip"):
         options["clip_grad_norm"] = CLIP
     if recipe.average:
-        options["extra_state"] = {"average": recipe.average}
+        options["extra_state"] = {"average": recipe.average} | (
+            {} if case["extra"] == "average" else {"views": recipe.views}
+        )
     if case["optimizer"] == "two":
         options["shared_losses"] = False
     if case.has("local"):
@@ -134,7 +138,10 @@ def _losses(recipe: Recipe, step: Any, jobs_step: int, items: list[int], size: i
     weight = 0 if case["weight"] == "zero" and step.number % 5 == 0 else recipe.weight(items)
     if case.has("weight"):
         step.weight = weight
-    for part in (items[start : start + size] for start in range(0, len(items), size)):
+    for start in range(0, len(items), size):
+        part = items[start : start + size]
+        if case.has("sync"):
+            set_sync(recipe.wrapped, is_on=start + size >= len(items))
         loss = recipe.loss(part) * recipe.weight(part) / recipe.weight(items)
         total += loss.item()
         yield loss

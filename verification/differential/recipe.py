@@ -69,6 +69,21 @@ class Handwritten(Optimizer):
                 parameter.data.sub_(parameter.grad, alpha=group["lr"] * (1 + 1 / self.count))
 
 
+class WithViews(Optimizer):
+    """It steps the weights through views, which it makes in its first step."""
+
+    def __init__(self, parameters: Iterable[torch.Tensor], rate: float) -> None:
+        super().__init__(parameters, {"lr": rate})
+        self.views: list[torch.Tensor] = []
+
+    def step(self, closure: Any = None) -> Any:
+        (group,) = self.param_groups
+        self.views = self.views or [each.detach() for each in group["params"]]
+        for view, parameter in zip(self.views, group["params"], strict=True):
+            if parameter.grad is not None:
+                view.sub_(parameter.grad, alpha=group["lr"])
+
+
 def _optimizers(kind: str, parameters: list[Any], rate: float) -> list[Any]:
     match kind:
         case "sgd":
@@ -82,6 +97,8 @@ def _optimizers(kind: str, parameters: list[Any], rate: float) -> list[Any]:
             return [SGD(parameters, torch.tensor(rate, dtype=torch.float64))]
         case "two":
             return [SGD(parameters[:-2], rate), SGD(parameters[-2:], rate, weight_decay=0.1)]
+        case "with_views":
+            return [WithViews(parameters, rate)]
     return [Handwritten(parameters, rate)]
 
 
@@ -104,6 +121,8 @@ class Recipe:
         self.model = (ModelWithExtraState if case["extra"] == "module" else Model)(case)
         if is_sharded:
             shard(self.model, case)
+        self.wrapped: torch.nn.Module = self.model
+        """What the loop calls."""
         self.begin_step(0)
         self.optimizers = _optimizers(case["optimizer"], self.parameters, self.rate)
         self.loaded_steps = case.start_step * case.local_steps if case["start"] == "checkpoint" else 0
@@ -111,7 +130,10 @@ class Recipe:
         self.schedulers = [
             it for each in self.optimizers for it in _schedulers(case["schedule"], each, self.rate, self._steps)
         ]
-        self.average = [each.detach().clone() for each in self.parameters] if case["extra"] == "average" else []
+        has_average = case["extra"] in ("average", "views", "late_views")
+        self.average = [each.detach().clone() for each in self.parameters] if has_average else []
+        self.views = [each.detach() for each in self.parameters] if case["extra"] == "views" else []
+        """Once there are any, the average reads the weights through them."""
 
     @property
     def parameters(self) -> list[torch.nn.Parameter]:
@@ -144,7 +166,7 @@ class Recipe:
         return float(TOKENS[list(items)].sum()) if self.case["weight"] == "tokens" else len(items)
 
     def loss(self, items: Sequence[int]) -> Any:
-        errors = (self.model(INPUTS[list(items)]) - TARGETS[list(items)]).square()
+        errors = (self.wrapped(INPUTS[list(items)]) - TARGETS[list(items)]).square()
         return (errors * TOKENS[list(items)] if self.case["weight"] == "tokens" else errors).sum() / self.weight(items)
 
     def evaluate(self, stage: int, share: range = range(len(HELD_OUT))) -> dict[str, float]:
@@ -159,7 +181,9 @@ class Recipe:
 
     def after_step(self, step: int) -> None:
         """With instep, this is `on_apply`."""
-        for average, parameter in zip(self.average, self.parameters, strict=False):
+        if self.case["extra"] == "late_views" and step == self.case.start_step + 2:
+            self.views += [each.detach() for each in self.parameters]
+        for average, parameter in zip(self.average, self.views or self.parameters, strict=False):
             average.lerp_(parameter.detach(), 0.2)
         if self.case["extra"] == "module" and step == self.case.start_step + 3:
             self.model.gain = 0.75
