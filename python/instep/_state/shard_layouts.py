@@ -149,5 +149,5 @@ def _check_are_views_of_rows(run: Places) -> None:
     names = " and ".join(f'"{"/".join(path)}"' for path in run)
     raise UnsupportedType(
         f"{names} in the state share a shard's memory in a way that depends on the number of processes, so no worker "
-        "could restore that\nhint: keep the DTensor itself, or its detach(), and call to_local() where it is used"
+        "could restore that\nhint: keep the DTensor itself, and call to_local() where it is used. Or keep a clone()"
     )
