@@ -77,8 +77,9 @@ class Exclusion(NamedTuple):
 _EXCLUSIONS = [
     # Somebody must be left to go on.
     Exclusion("loop groups diloco trainer lightning", {"workers": "1", "event": "loss pause"}),
-    # `join` refuses it.
+    # `join` refuses these.
     Exclusion("loop groups", {"additive": "yes uneven", "sizes": "batch"}),
+    Exclusion("groups", {"sharded": "partly", "scaler": "yes"}),
     # A sharded group takes a micro-batch for each of its processes at a time, and the global batch is 8.
     Exclusion("groups", {"sharded": "yes partly", "group_size": "3", "sizes": "micro_batch"}),
     # The manual does not say whether local steps that are dropped leave a trace in the inner optimizer's moments.
