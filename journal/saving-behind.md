@@ -32,6 +32,7 @@ meaning. Each host says in its report how its workers ended the step, so the two
   with a job that is always ahead of its commits.
 
 ## The callback
+It has since [moved out of short waits](code-between-the-hash-and-apply.md).
 `on_commit` runs on the loop's thread, in the middle of the native call that waits, and after that call has told the agent
 what it had to. So the other members never wait for a callback at the end of a step, and receipts still come during a long wait.
 

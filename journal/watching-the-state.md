@@ -28,7 +28,7 @@ The members still hash their shares after `apply` and at the end of each step. S
 | A fork | The child has no protection, and never touches its parent's. |
 | The kernel refuses | The worker hashes at once. |
 
-Protection is lifted while the worker waits for the step's verdict, and is put back before any callback, signal handler or return to the loop. Another thread's write in that time is not seen. It would race with `apply`, and was never found in a calm step.
+Protection is lifted while the worker waits for the step's verdict, and is put back before any callback, signal handler or return to the loop. It is not lifted in a program that has other threads.
 
 ## The options
 The figures are from a quiet AMD EPYC with 32 cores, one run each. The time marks and switches are in the commits `b3b4451b` and `e897482d`. "Wake" is how long after the first worker the one that ends last begins `apply`.

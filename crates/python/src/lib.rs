@@ -23,6 +23,7 @@ mod receipt;
 mod replica;
 mod results;
 mod sharing;
+mod signals;
 mod step;
 mod tensor;
 mod tensors;

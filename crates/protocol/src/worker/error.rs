@@ -49,6 +49,8 @@ pub enum Error {
     StateChanged { after: Step },
     /// The program has changed the state between two loops, of which the second had no step left.
     ChangedBetweenLoops { after: Step },
+    /// The program has changed the state while the worker waited for this step, which is agreed.
+    ChangedInTheWait { step: Step },
     /// The worker has given up this many attempts in a row, the last with these samples.
     KeptGivingUp { times: u32, samples: Samples },
     /// Whoever is dealt these samples gives its step up.
@@ -86,6 +88,13 @@ impl fmt::Display for Error {
                 f,
                 "the state was changed between two loops after step {after}, where the job would undo that\n\
                  hint: make the change in `apply` (with PyTorch, in `on_apply=`), or put the same bits back before the next loop"
+            ),
+            Self::ChangedInTheWait { step } => write!(
+                f,
+                "the state was changed outside `apply` while this worker waited for step {step}, where a replay would miss \
+                 it\nhint: `on_commit`, signal handlers and other threads may only read the state. Have them set a flag \
+                 that the loop submits, and make the change in `apply` (with PyTorch, in `on_apply=`). Then resume with \
+                 `instep run --mended {step}`"
             ),
             Self::StateChanged { after } => write!(
                 f,

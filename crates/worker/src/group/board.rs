@@ -25,6 +25,8 @@ pub struct Flags {
     pub is_head_present: AtomicBool,
     /// Some process has had a notice.
     pub has_notice: AtomicBool,
+    /// Some process has had a signal since the head last asked.
+    pub has_had_signal: AtomicBool,
     is_log_locked: AtomicBool,
     log_bytes: AtomicU64,
     /// When each process's excuse ends, in nanoseconds of the monotonic clock.

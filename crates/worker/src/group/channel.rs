@@ -565,7 +565,7 @@ impl Group {
         self.tell(0, &framed(&(word, SentOutcome::Ok(payload))), &[])?;
         let (mut patience, mut own_error) = (self.patience(), None);
         let answer = loop {
-            match self.receive(&mut patience, || follower.resume_watch()).map(|(_, message)| message) {
+            match self.receive(&mut patience, || follower.prepare_for_users_code()).map(|(_, message)| message) {
                 Ok(FromHead::Release(standing, outcome)) => {
                     let outcome = outcome.map_err(|error| own_error.take().unwrap_or(error.into()));
                     break Ok(Answer { standing, outcome });
@@ -591,7 +591,7 @@ impl Group {
                 Err(error) => break Err(error),
             }
         };
-        follower.resume_watch();
+        follower.prepare_for_users_code();
         answer.map_err(|error| own_error.unwrap_or(error))
     }
 }
@@ -606,7 +606,7 @@ pub(super) trait Follower {
     fn pause_watch(&mut self) {}
 
     /// Called before any of the user's code runs, other than in an order.
-    fn resume_watch(&mut self) {}
+    fn prepare_for_users_code(&mut self) {}
 }
 
 struct Exchanging;

@@ -3,6 +3,7 @@
 use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
 
 use instep_protocol::audit::{Duty, Hashes, Plan};
 use serde::de::DeserializeOwned;
@@ -318,6 +319,15 @@ impl<R: Replica> Replica for Head<R> {
 
     fn has_own_guard(&self) -> bool {
         self.local.state.get().has_own_guard()
+    }
+
+    fn has_had_signal(&self) -> bool {
+        self.local.share_signals();
+        self.local.group.board.flags().has_had_signal.swap(false, SeqCst)
+    }
+
+    fn has_other_threads(&self) -> bool {
+        self.local.state.get().has_other_threads()
     }
 
     fn judges_difference(&mut self, difference: &str) -> Result<bool, UserError> {

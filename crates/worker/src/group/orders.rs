@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::os::fd::OwnedFd;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock};
 
 use instep_protocol::audit::{BLOCK_BYTES, Duty, Hashes};
@@ -195,6 +196,13 @@ impl<R: Replica> Local<R> {
         self.state.get_mut()
     }
 
+    /// Tells the head if this process has had a signal.
+    pub fn share_signals(&self) {
+        if self.state.get().has_had_signal() {
+            self.group.board.flags().has_had_signal.store(true, SeqCst);
+        }
+    }
+
     /// How many the state has.
     pub fn blocks(&self) -> u64 {
         self.flat.as_ref().map_or(0, |flat| flat.blocks())
@@ -342,7 +350,8 @@ impl<R: Replica> Follower for Following<'_, R> {
         self.local.state.watch().pause();
     }
 
-    fn resume_watch(&mut self) {
+    fn prepare_for_users_code(&mut self) {
+        self.local.share_signals();
         self.local.state.watch().resume();
     }
 }
