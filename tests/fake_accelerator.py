@@ -13,6 +13,7 @@ import contextlib
 import ctypes
 import functools
 import itertools
+import operator
 import sys
 import threading
 import traceback
@@ -52,6 +53,7 @@ def _relabelled(tensor, device_type):
 _lock = threading.RLock()
 _host_clock = collections.Counter()
 """For each stream, the last of its operations that the host has waited for."""
+_streams = []
 _Transfer = collections.namedtuple("_Transfer", "stream time address landing")
 _transfers = []
 """The non-blocking copies that the host has not waited for. One to the host lands only then."""
@@ -90,6 +92,7 @@ class Stream:
     def __init__(self, device=None, priority=0):
         self.clock = collections.Counter()
         """For each stream, the last of its operations that this one's next comes after."""
+        _streams.append(self)
 
     def record_event(self):
         event = Event()
@@ -183,6 +186,11 @@ class _Module(backend_registration._DummyBackendModule):
 
     def get_amp_supported_dtype(self):
         return [torch.float16, torch.bfloat16]
+
+    def synchronize(self, device=None):
+        with _lock:
+            clock = functools.reduce(operator.or_, (it.clock for it in _streams))
+        _wait_for(clock)
 
     def set_device(self, device):
         pass

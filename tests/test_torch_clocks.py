@@ -1,5 +1,6 @@
 """A hand-written optimizer may read clocks. What it keeps of them must be declared as each worker's own."""
 
+import contextlib
 import io
 import threading
 import time
@@ -11,6 +12,7 @@ from torch import nn
 import instep.torch
 from harness import log
 from in_process import Killed, run_here
+from instep.torch._checks import backups, rehearsal
 
 DAY = 86_400
 
@@ -149,10 +151,7 @@ def test_it_does_so_in_a_large_state_whose_log_is_replayed(cluster):
     assert (model.weight.item(), optimizer.count, optimizer.kept) == (-7, 7, 0.5)
 
 
-TOO_LONG = pytest.mark.xfail(raises=pytest.fail.Exception, reason="journal/bugs/time-stored-after-the-first-step.md")
-
-
-@pytest.mark.parametrize("length", [4, pytest.param(257 << 17, marks=TOO_LONG)])
+@pytest.mark.parametrize("length", [4, 257 << 17])
 def test_a_time_that_a_later_step_writes_into_an_array_is_refused(length):
     class Filling(StoringLate):
         def is_over(self):
@@ -162,6 +161,51 @@ def test_a_time_that_a_later_step_writes_into_an_array_is_refused(length):
 
     with pytest.raises(instep.UsageError, match=r"local=\['reading'\]"):
         train(lambda parameters: Filling(parameters, torch.zeros(length, dtype=torch.float64)), 4, local=())
+
+
+class AfterAWarmUp(Clocked):
+    """It stores something else in the same place until step 4."""
+
+    def __init__(self, parameters, way):
+        super().__init__(parameters)
+        self.way, self.count, self.kept = way, 0, torch.zeros(9999, dtype=torch.float64) if way == "array" else None
+
+    def is_over(self):
+        began, self.count = time.perf_counter(), self.count + 1
+        duration = time.perf_counter() - began
+        if self.way == "array":
+            self.kept[-1] = int(time.time()) if self.count > 3 else self.count
+        elif self.way == "branch":
+            self.kept = duration if self.count > 3 else self.count / 8
+        else:
+            self.kept = duration * (self.count // 4)
+
+
+@pytest.mark.parametrize("way", ["array", "branch", "product"])
+def test_a_time_that_replaces_another_value_is_refused(way):
+    with pytest.raises(instep.UsageError, match=r"local=\['kept'\]"):
+        train(lambda parameters: AfterAWarmUp(parameters, way), 4, local=())
+
+
+@pytest.mark.parametrize("reading", ["duration", None])
+def test_a_host_without_spare_memory_checks_on_its_disk(monkeypatch, reading):
+    monkeypatch.setattr(backups, "spare_bytes", lambda: 0)
+    monkeypatch.setattr(rehearsal, "_MOST_BYTES", 0)
+    with pytest.raises(instep.UsageError, match="kept") if reading else contextlib.nullcontext():
+        model, optimizer = train(lambda parameters: StoringLate(parameters, reading, 9999), 4, local=())
+        assert (model.weight.item(), optimizer.count) == (-4, 4)
+
+
+def test_steps_that_run_nothing_new_are_taken_once():
+    calls = []
+
+    def make(parameters):
+        optimizer = KeepingADurationInItsGroup(parameters)
+        optimizer.register_step_post_hook(lambda *_: calls.append(0))
+        return optimizer
+
+    train(make, 20, local=["duration", calls])
+    assert len(calls) == 21
 
 
 def test_the_clocks_work_as_before_in_a_class_in_another_thread_and_after_an_error():

@@ -23,6 +23,13 @@ def is_torch(value: object) -> bool:
     return torch is not None and isinstance(value, torch.Tensor)
 
 
+def wait_for_device(device: Any) -> None:
+    """Waits for every stream of a PyTorch device. A read waits only for the current one, and host memory for none."""
+    backend: Any = getattr(sys.modules["torch"], device.type, None)
+    if device.type != "cpu" and hasattr(backend, "synchronize"):
+        backend.synchronize(device)
+
+
 class Layout(NamedTuple):
     """Where the elements of an array, or of a tensor's local part, lie. crates/python/src/sharing.rs has its rules."""
 

@@ -8,7 +8,7 @@ from typing import Any
 import torch
 from torch.amp.grad_scaler import GradScaler
 
-from ..._arrays.tensors import Array
+from ..._arrays.tensors import Array, wait_for_device
 from ..._checks.local import Local
 from ..._checks.outside import Outside
 from ..._errors import UsageError
@@ -71,12 +71,13 @@ class Training(Trained):
         """With how many local steps the job has taken its own, if any."""
 
         self._names = self._tree.saved_names
+        self._runs_own_code = program.runs_own_code()
         self.sender = Sender()
         self.sampling = Sampling()
         is_fused = all(group.get("fused") for optimizer in optimizers for group in optimizer.param_groups)
         self._arithmetic = Arithmetic(
             self._device,
-            is_only_fused=is_fused and not program.runs_own_code(),
+            is_only_fused=is_fused and not self._runs_own_code,
             is_portable=are_portable(self._layers),
             may_draw=not self.sharding.spans_processes,
         )
@@ -85,13 +86,15 @@ class Training(Trained):
         """Whether the last step was an earlier release's, which ran whatever the program had compiled."""
         self.freezing = Freezing(self.parameters)
         self.state = self._make_state(program, start_step)
+        self._wait_for_devices()
 
         objects = self.state.objects
         check_gradients_are_not_held(self.parameters, objects.save().arrays)
         held = [it for path, it in (objects.outsiders | objects.at_join).items() if path.startswith("optimizer")]
         custom = [layer for layer in self._layers if not is_stock(layer)]
-        self._reads_a_clock = bool(custom) and rehearsal.can_read_a_clock(custom, held)
-        self._rehearsals = rehearsal.Rehearsals(self.state, model, self._device)
+        timed = rehearsal.code_with_a_clock(custom, held) if custom else set()
+        self._reads_a_clock = bool(timed)
+        self._rehearsals = rehearsal.Rehearsals(self.state, model, self._device, timed)
         self._fixed_roots = objects.outsiders | objects.owners | {"on_apply": on_apply}
         # Pruning makes a module's masked weight anew in every step.
         scratch = Local([*declared.items, *filter(None, [scaler]), *self._masked_names()])
@@ -128,7 +131,7 @@ class Training(Trained):
             ),
             local=program.local,
             start_step=start_step,
-            runs_own_code=program.runs_own_code(),
+            runs_own_code=self._runs_own_code,
         )
 
     def check_schedulers(self, local_optimizers: Sequence[Any] = (), local_schedulers: Sequence[Any] = ()) -> None:
@@ -159,7 +162,13 @@ class Training(Trained):
         # They were those of a step that is not this state's last, and that the job may have given up.
         self.grad_norm, self.skipped = None, False
         self._outside.note_load()
+        self._wait_for_devices()
         self.guard.remember()
+
+    def _wait_for_devices(self) -> None:
+        """The program's code may have left work on another stream, or a copy to the host, which no read waits for."""
+        for device in set(self.state.devices.of_parameters):
+            wait_for_device(device)
 
     def _instep_devices(self, arrays: Mapping[str, Array]) -> Mapping[str, torch.device]:
         return self.state.devices.in_snapshot(arrays)
@@ -216,6 +225,9 @@ class Training(Trained):
                     scaler.update()
                 with without_accelerates_count():
                     self._after_the_optimizers(update)
+                # Stock code keeps to the current stream, so the hash is prepared while the device is still busy.
+                if self._runs_own_code or self._hooks():
+                    self._wait_for_devices()
             if varying is not None:
                 raise rehearsal.not_repeatable(varying)
             if is_format_4:
@@ -290,5 +302,7 @@ class Training(Trained):
 
     def _roots(self) -> dict[str, object]:
         """What a step can reach."""
-        hooks = [hook for layer in self._layers for hook in hooks_of(layer) if not isinstance(hook, Wrapper)]
-        return self._fixed_roots | {f"the optimizer's hook {index}": hook for index, hook in enumerate(hooks)}
+        return self._fixed_roots | {f"the optimizer's hook {index}": hook for index, hook in enumerate(self._hooks())}
+
+    def _hooks(self) -> list[object]:
+        return [hook for layer in self._layers for hook in hooks_of(layer) if not isinstance(hook, Wrapper)]
