@@ -3,7 +3,8 @@
 It fires no hook, and every step begins without gradients, so each parameter would seem to be unused.
 """
 
-from collections.abc import Sequence
+import contextlib
+from collections.abc import Iterator, Sequence
 
 import torch
 
@@ -24,14 +25,24 @@ class DroppedGradients(Check):
         self._copies: list[torch.Tensor] = []
 
     def begin_step(self, number: int) -> None:
-        self._keep(of_any_size=True)
-        self._copies = [it.clone() for it in self._kept]
+        with self._unless_taken_back():
+            self._keep(of_any_size=True)
+            self._copies = [it.clone() for it in self._kept]
 
     def after_backward(self, *, has_gradients: bool) -> None:
-        if has_gradients:
-            self._keep(of_any_size=False)
-        else:
-            self._check_kept()
+        with self._unless_taken_back():
+            if has_gradients:
+                self._keep(of_any_size=False)
+            else:
+                self._check_kept()
+
+    @contextlib.contextmanager
+    def _unless_taken_back(self) -> Iterator[None]:
+        """Under `mode="reduce-overhead"`, the next compiled call makes the last one's gradients unreadable."""
+        try:
+            yield
+        except RuntimeError:
+            self._kept, self._copies = [], []
 
     def _keep(self, *, of_any_size: bool) -> None:
         """Called before the parameters' gradients are dropped."""

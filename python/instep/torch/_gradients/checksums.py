@@ -21,7 +21,9 @@ class Reading(NamedTuple):
 
 def of_any(gradient: torch.Tensor) -> torch.Tensor:
     """Its norm, which scaling, clamping and masking change, and its sum, which shows a new sign. It doesn't wait."""
-    values = local_part(gradient).detach().to_dense()
+    values = local_part(gradient).detach()
+    # On CUDA, `to_dense` would add the rows of a repeated index in any order.
+    values = (values.coalesce() if values.is_sparse else values).to_dense()
     dtype = torch.promote_types(values.dtype, torch.float32)
     return torch.stack([torch.linalg.vector_norm(values, dtype=dtype), values.sum(dtype=dtype)])
 
