@@ -144,9 +144,9 @@ class Run:
         self.scaler = torch.amp.GradScaler("cpu")
         self.average = torch.nn.Linear(3, 1)
 
-    def join(self):
+    def join(self, **options):
         parts = {"scheduler": self.scheduler, "scaler": self.scaler, "extra_state": {"average": self.average}}
-        return instep.torch.join(self.model, self.optimizer, batch=1, **parts)
+        return instep.torch.join(self.model, self.optimizer, batch=1, **parts, **options)
 
     def backward(self):
         self.scaler.scale(self.model(torch.ones(3))).backward()
@@ -185,7 +185,7 @@ def test_clearing_the_gradients_before_advance_is_an_error(set_to_none):
 
 def test_a_later_batch_may_be_dropped_by_clearing_its_gradients():
     run = Run()
-    with run.join() as job:
+    with run.join(local_edits=True) as job:
         for step in job.steps(until=3):
             run.backward()
             if step.number == 2:

@@ -204,7 +204,9 @@ def drop_batch(by, sets_to_none, computes_another):
     with instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.01), batch=1) as job:
         for step in job.steps(4):
             batch = torch.full((1, 4), step.samples[0] + 1.0)
-            model(batch).sum().backward()
+            loss = model(batch).sum()
+            if step.number != 3 or by:
+                loss.backward()
             if step.number == 3 and job.process in by:
                 model.zero_grad(sets_to_none)
             if computes_another:
@@ -213,17 +215,20 @@ def drop_batch(by, sets_to_none, computes_another):
                 log("advanced", step=step.number)
 
 
-@pytest.mark.parametrize(("by", "sets_to_none", "computes_another"), [([1], True, False), ([0], False, True)])
+@pytest.mark.parametrize(
+    ("by", "sets_to_none", "computes_another"), [([1], True, False), ([0], False, True), ([0, 1], False, False)]
+)
 def test_one_process_cannot_drop_a_batch_by_clearing_its_shards(cluster, by, sets_to_none, computes_another):
     args = {"by": by, "sets_to_none": sets_to_none, "computes_another": computes_another}
     host = cluster.host(drop_batch, args=args, processes=2, patience=300)
     assert host.wait(200) != 0
-    assert "call zero_grad() in all processes or in none" in host.output()
+    hint = "call zero_grad() in all processes or in none" if computes_another else "backward() out in all processes"
+    assert hint in host.output()
     assert not cluster.events("advanced", step=3)
 
 
 def test_all_processes_can_drop_a_batch(cluster):
-    args = {"by": [0, 1], "sets_to_none": False, "computes_another": False}
+    args = {"by": [], "sets_to_none": False, "computes_another": False}
     cluster.finish(cluster.host(drop_batch, args=args, processes=2, patience=300))
     assert len(cluster.events("advanced", step=4)) == 2
 
