@@ -194,6 +194,32 @@ def test_a_later_batch_may_be_dropped_by_clearing_its_gradients():
     assert run.optimizer.state[run.model.weight]["step"] == 2
 
 
+@pytest.mark.parametrize("set_to_none", [True, False])
+def test_clearing_them_in_a_later_step_is_an_error_too(set_to_none):
+    run = Run()
+    with pytest.raises(instep.UsageError, match="zero_grad"), run.join() as job:
+        for step in job.steps(until=5):
+            run.backward()
+            if step.number == 4:
+                run.optimizer.zero_grad(set_to_none)
+            step.advance()
+    assert job.applied == 3
+
+
+@pytest.mark.parametrize("factor", [0, torch.nan, None], ids=["zeros", "not finite", "no backward"])
+def test_a_batch_that_would_train_nothing_may_be_dropped(factor):
+    run = Run()
+    with run.join() as job:
+        for step in job.steps(until=3):
+            if step.number != 2:
+                run.backward()
+            elif factor is not None:
+                (run.model.weight.sum() * factor).backward()
+                run.optimizer.zero_grad()
+            step.advance()
+    assert run.optimizer.state[run.model.weight]["step"] == 2
+
+
 def test_accumulating_gradients_over_several_turns_of_the_loop_is_an_error():
     run = Run()
     with pytest.raises(instep.UsageError, match="without advance"), run.join() as job:

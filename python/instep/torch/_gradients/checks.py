@@ -68,7 +68,7 @@ class Gradients:
         self._began_frozen: set[int] = set()
         self._changed_between_passes: set[int] = set()
         self._is_any_unjudged = False
-        """A gradient was edited between two passes, and there was no checksum to judge the edit by."""
+        """A gradient was cleared, or edited between two passes, and there was no checksum to judge the edit by."""
         named = [(GRADIENT + name, each) for name, each in training.parameters.items()]
         wire = numpy_dtype(wire_dtype) if wire_dtype else None
         self._hooks = Hooks(self, named, wire, self._has_several_optimizers)
@@ -216,12 +216,23 @@ class Gradients:
         ]
 
     def _check_not_cleared(self, edited: set[int], computed: int) -> None:
-        """A loop that clears its gradients too early would never train. Later on, it may be dropping a bad batch."""
-        if 0 < computed == len(edited) and not self._has_trained() and all(map(self._is_cleared, edited)):
-            raise UsageError(
-                "the gradients were cleared between backward() and advance(), so the model would not be trained\n"
-                "hint: take zero_grad() out of the loop; every step begins and ends without gradients"
-            )
+        """The batch would not be trained, although its samples are committed."""
+        if not (0 < computed == len(edited) and all(map(self._is_cleared, edited))):
+            return
+        if self._has_trained() and (self._local_edits or not self._were_of_use(edited)):
+            return
+        other_way = " in all processes" if self._sharding.spans_processes else ", or pass local_edits=True"
+        raise UsageError(
+            "the gradients were cleared between backward() and advance(), so this batch would not be trained\n"
+            "hint: take zero_grad() out of the loop; every step begins and ends without gradients. To drop a bad batch "
+            f"on purpose, leave its backward() out{other_way}"
+        )
+
+    def _were_of_use(self, cleared: set[int]) -> bool:
+        """Gradients that were zeros, or not finite, would have trained nothing anyway."""
+        known = [it for it in map(self._hooks.checksum, cleared) if it is not None]
+        self._is_any_unjudged |= len(known) < len(cleared)
+        return len(known) == len(cleared) and 0 < sum(float(it[0]) for it in known) < math.inf
 
     def handle_edit_between_passes(self, index: int) -> None:
         """Called before a pass adds to a gradient that may have been edited, which would hide the edit."""

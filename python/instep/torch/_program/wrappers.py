@@ -93,7 +93,7 @@ class Wrapper:
             raise UsageError(
                 "zero_grad() of an optimizer from accelerator.prepare() was called after backward(), so it would drop "
                 "the gradients of some micro-batches\nhint: take it out of the loop, since every step begins and ends "
-                "without gradients. To drop them on purpose, call model.zero_grad()"
+                "without gradients. To drop them on purpose, call model.zero_grad(), with local_edits=True"
             )
 
     def has_gradients(self) -> bool:
