@@ -179,7 +179,8 @@ def share_a_tensor(kind):
     elif kind == "pinned":
         # Only an accelerator's driver can pin memory.
         torch.Tensor.is_pinned = lambda _: True
-    elif kind == "older PyTorch":
+    elif kind.startswith("older PyTorch"):
+        state["w"] = state["w"] if kind == "older PyTorch" else torch.from_numpy(state["w"].numpy().copy())
         torch.UntypedStorage._swap_data_ptr_ = property()
     with instep.join(state, lambda update: state["w"].add_(1), batch=1) as job:
         for step in job.steps(until=8):
@@ -203,8 +204,9 @@ STILL_FREED = pytest.mark.xfail(
         "plain",
         "subclass",
         "subclass of Parameter",
-        pytest.param("pinned", marks=STILL_FREED),
-        pytest.param("older PyTorch", marks=STILL_FREED),
+        "pinned",
+        "older PyTorch",
+        pytest.param("older PyTorch, and NumPy's memory", marks=STILL_FREED),
     ],
 )
 def test_a_loop_may_move_a_tensor_to_shared_memory(cluster, kind):
