@@ -10,16 +10,15 @@ import copy
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
-from unittest import mock
 
 import numpy as np
 import torch
 from transformers.trainer_callback import ExportableState
 
 from .._checks.local import Local
-from .._checks.objects import is_library
 from .._trainers.hooks import replaced
 from .._trainers.refusals import refusal
+from ._ranks import is_programs, noting_reads
 
 
 @dataclass
@@ -48,14 +47,11 @@ class Reporters:
         self._note_states()
 
     def _watched(self, callback: Any) -> Callable[..., Any]:
-        stock, state, ranks = callback.on_train_begin, self._trainer.state, self._trainer.args.distributed_state
+        stock = callback.on_train_begin
 
         def on_train_begin(*args: Any, **options: Any) -> Any:
-            before, reads = dict(vars(callback)), list[str]()
-            with (
-                _noting_reads(state, ("is_world_process_zero", "is_local_process_zero"), reads),
-                _noting_reads(ranks, ("process_index", "local_process_index"), reads),
-            ):
+            before, reads = dict(vars(callback)), list[bool]()
+            with noting_reads(self._trainer, lambda: reads.append(True)):
                 control = stock(*args, **options)
             if reads:
                 changed = {name: old for name, old in before.items() if vars(callback).get(name) is not old}
@@ -66,7 +62,7 @@ class Reporters:
 
     def _note_states(self) -> None:
         for each in self._found:
-            if _is_programs(each.callback.on_train_begin):
+            if is_programs(getattr(each.callback.on_train_begin, "__module__", None)):
                 each.outlines = self._outlines(each.callback)
 
     def _outlines(self, callback: Any) -> dict[str, object]:
@@ -115,32 +111,8 @@ class Reporters:
         self._note_states()
 
 
-def _is_programs(code: object) -> bool:
-    """transformers is a library also if it is run from a checkout."""
-    module = getattr(code, "__module__", None) or "__main__"
-    return not (is_library(module) or module.startswith("transformers."))
-
-
 def _exported(callback: Any) -> list[str]:
     return list(callback.state().get("attributes", ())) if isinstance(callback, ExportableState) else []
-
-
-@contextlib.contextmanager
-def _noting_reads(owner: object, names: tuple[str, ...], reads: list[str]) -> Iterator[None]:
-    def noting(name: str) -> property:
-        def read(instance: object) -> object:
-            if instance is owner:
-                reads.append(name)
-            if name not in vars(instance):
-                raise AttributeError(name)
-            return vars(instance)[name]
-
-        return property(read, lambda instance, value: vars(instance).update({name: value}))
-
-    with contextlib.ExitStack() as stack:
-        for name in names:
-            stack.enter_context(mock.patch.object(type(owner), name, noting(name), create=True))
-        yield
 
 
 def _outline(value: Any, seen: set[int]) -> object:
@@ -158,5 +130,5 @@ def _outline(value: Any, seen: set[int]) -> object:
         return [_outline(each, seen) for pair in value.items() for each in pair]
     if isinstance(value, list | tuple | set | collections.deque):
         return [_outline(each, seen) for each in value]
-    is_own = isinstance(value, torch.nn.Module) or _is_programs(type(value))
+    is_own = isinstance(value, torch.nn.Module) or is_programs(type(value).__module__)
     return _outline(vars(value), seen) if is_own and hasattr(value, "__dict__") else id(value)

@@ -24,6 +24,7 @@ from ..torch import Job
 from ..torch._program.plain import sharding_error
 from ._checkpoints import recall_best, save_checkpoint, stale_weights, with_model_card
 from ._evaluation import share_loss
+from ._ranks import watched_before_the_job
 from ._run import TrainerRun
 
 require_version("transformers>=5.5.4,<6", "instep.transformers builds on methods that other versions lack")
@@ -51,6 +52,8 @@ class Trainer(transformers.Trainer):
         self.global_batch = None if global_batch is None else whole_number("global_batch", global_batch, 1)
         self.job: Job | None = None
         """The job, once `train` has joined it."""
+        self._has_asked_before_the_job = False
+        """Whether the program has asked for its rank in an evaluation before `train`, and so may have written."""
         self._run: TrainerRun | None = None
         self._saves: SavesAfterJob | None = None
         self._subfolder = ""
@@ -61,6 +64,19 @@ class Trainer(transformers.Trainer):
             # Its handler would keep the job from seeing a notice, and would end the training on all workers.
             signal.signal(signal.SIGTERM, signal.SIG_DFL if handler is None else handler)
         self._set_writer(is_first_on_host())
+
+    def __init_subclass__(cls, **options: Any) -> None:
+        super().__init_subclass__(**options)
+        for name in {"evaluate", "predict"} & vars(cls).keys():
+            setattr(cls, name, watched_before_the_job(vars(cls)[name]))
+
+    @watched_before_the_job
+    def evaluate(self, *args: Any, **kwargs: Any) -> Any:
+        return super().evaluate(*args, **kwargs)
+
+    @watched_before_the_job
+    def predict(self, *args: Any, **kwargs: Any) -> Any:
+        return super().predict(*args, **kwargs)
 
     def create_accelerator_and_postprocess(self) -> None:
         args = self.args
@@ -96,6 +112,11 @@ class Trainer(transformers.Trainer):
         """A job resumes by itself, so `resume_from_checkpoint` is accepted only if the job has taken steps."""
         if trial is not None:
             raise unsupported("hyperparameter_search", "run each trial as a job of its own")
+        if self._has_asked_before_the_job:
+            raise unsupported(
+                "an evaluation before train whose callbacks ask for their rank, or save,",
+                "each new process would repeat it with the first weights. Pass eval_on_start=True in its place",
+            )
         self._must_resume = bool(resume_from_checkpoint)
         return super().train(None, None, *args, **kwargs)
 
@@ -112,7 +133,8 @@ class Trainer(transformers.Trainer):
                 self.args.output_dir = run.output_dir
 
     def _overrides(self, method: str) -> bool:
-        return getattr(type(self), method).__module__.partition(".")[0] not in ("transformers", "instep")
+        modules = (vars(it)[method].__module__ for it in type(self).__mro__ if method in vars(it))
+        return any(module.partition(".")[0] not in ("transformers", "instep") for module in modules)
 
     def save_model(self, output_dir: str | None = None, _internal_call: bool = False) -> None:
         folder, stock = os.fspath(self.args.output_dir if output_dir is None else output_dir), super().save_model
