@@ -14,16 +14,7 @@ import numpy as np
 
 from .._arrays.jax import from_jax, is_jax
 from .._arrays.lasting import lasting
-from .._arrays.tensors import (
-    Array,
-    Layout,
-    check_not_masked,
-    from_torch,
-    is_torch,
-    locked_owner,
-    numpy_dtype,
-    wait_for_device,
-)
+from .._arrays.tensors import Array, Layout, check_not_masked, from_torch, is_torch, locked_owner, numpy_dtype
 from .._arrays.view import local_part
 from .._errors import UnsupportedType
 from .classes import Classes, Description, copied, has_class
@@ -47,7 +38,6 @@ def portable(value: Any, name: str, classes: Classes) -> tuple[str, Array, Array
     original: Array | Layout | None = None
     subclass = ""
     if is_torch(value):
-        wait_for_device(value.device)
         kind, array = "torch", from_torch(lasting(value), name)
         original = array if value.is_cpu else Layout.of(value)
         if description := classes.describe_tensor(value, name):
