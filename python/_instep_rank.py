@@ -5,6 +5,7 @@ imports instep, or in a child that never does. So it is outside the package, and
 """
 
 import contextlib
+import functools
 import mmap
 import os
 import sys
@@ -20,7 +21,6 @@ _OWN_USE = {
 """These packages read the rank whatever the program does with it, except in `_DATA_BY_RANK`."""
 _CHECK_OF_GROUPS = "instep.torch._groups.processes"
 _DATA_BY_RANK = {
-    ("torch.utils.data.distributed", "__init__"): "DistributedSampler",
     ("accelerate.accelerator", "prepare_data_loader"): "accelerator.prepare(loader)",
     ("accelerate.utils.random", "set_seed"): "set_seed(device_specific=True)",
 }
@@ -67,13 +67,19 @@ def _note_read() -> None:
     if place is None and module.partition(".")[0] not in _OWN_USE and module != _CHECK_OF_GROUPS:
         place = f"{frame.f_code.co_filename}, line {frame.f_lineno}"
     if place is not None:
+        _note(place)
+
+
+def _note(place: str) -> None:
+    if not _place[0]:
         _place[:] = os.fsencode(place)[-_PLACE_BYTES:].ljust(_PLACE_BYTES, b"\0")
 
 
 def _watch_libraries() -> None:
-    """A library learns its rank from the environment, so it is loaded by the time that it reads a variable."""
+    """A library reads the environment as it is loaded, and again to learn its rank."""
     for module, name, watch in (
         ("torch.distributed", "ProcessGroup", _watch_group),
+        ("torch.utils.data.distributed", "DistributedSampler", _watch_sampler),
         ("accelerate.state", "PartialState", _watch_accelerate),
         ("accelerate.state", "AcceleratorState", _watch_accelerate),
     ):
@@ -92,6 +98,18 @@ def _watch_group(kind: Any) -> None:
         return original(group)
 
     kind.rank = rank
+
+
+def _watch_sampler(kind: Any) -> None:
+    """Whichever rank it is given, every worker has the same."""
+    original = kind.__init__
+
+    @functools.wraps(original)
+    def __init__(*args: Any, **options: Any) -> None:
+        _note("DistributedSampler")
+        original(*args, **options)
+
+    kind.__init__ = __init__
 
 
 def _watch_accelerate(kind: Any) -> None:
@@ -116,8 +134,7 @@ class _WatchedEnvironment(os._Environ):  # type: ignore[type-arg]
         # A name in the source is interned, and one from a walk over the whole environment is not.
         if name is _RANK:
             _note_read()
-        if name in (_RANK, "LOCAL_RANK"):
-            _watch_libraries()
+        _watch_libraries()
         return super().__getitem__(name)
 
 

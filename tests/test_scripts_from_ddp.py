@@ -73,6 +73,7 @@ def ask_for_the_rank_in_every_way():
         (lambda: accelerator.process_index, here),
         (lambda: list(DataLoader([0], num_workers=1, worker_init_fn=lambda _: os.environ["RANK"])), here),
         (lambda: DistributedSampler(DATA), "DistributedSampler"),
+        (lambda: DistributedSampler(DATA, num_replicas=2, rank=1), "DistributedSampler"),
         (lambda: set_seed(0, device_specific=True), "set_seed"),
         (lambda: accelerator.prepare(DataLoader(DATA)), "accelerator.prepare"),
     ]
