@@ -3,12 +3,14 @@
 import csv
 
 import pytest
+import torch
 import transformers
 from lightning.pytorch.loggers import CSVLogger
 
 import instep.transformers
 from harness import first_to
 from in_process import Killed, run_here
+from instep._trainers import observers
 from test_trainers_together import ROWS, Line, die_once, fit, in_the_clusters_folder, out, run_on_two  # noqa: F401
 from test_transformers import ALONE
 
@@ -108,3 +110,67 @@ def test_a_new_writer_repeats_what_went_straight_to_a_logger(cluster):
     run_on_two(cluster, log_directly)
     rows = csv.DictReader((out() / "logs/metrics.csv").read_text().splitlines())
     assert [row["own"] for row in rows if row["own"]] == ["0", "1", "2"]
+
+
+class Counting(Line):
+    """It has the hook that the refusal of a change in `on_before_optimizer_step` names."""
+
+    def training_step(self, batch):
+        if self.global_step == 6 and hasattr(self.trainer.strategy, "job") and first_to("kill"):
+            self.trainer.strategy.job.flush()
+            raise Killed
+        return super().training_step(batch)
+
+    def on_before_optimizer_step(self, _):
+        torch.rand(3)
+
+    def configure_optimizers(self):
+        def decay(optimizer, *_):
+            optimizer.param_groups[0]["weight_decay"] = 0.1 * self.global_step + self.current_epoch
+
+        optimizer = torch.optim.SGD(self.parameters(), 0.02, weight_decay=0.0)
+        optimizer.register_step_pre_hook(decay)
+        schedule = torch.optim.lr_scheduler.LambdaLR(optimizer, lambda _: 1 / (1 + self.global_step))
+        return [optimizer], [{"scheduler": schedule, "interval": "step"}]
+
+
+def test_a_replay_has_the_counters_of_stock_lightning(cluster):
+    assert run_here(cluster, lambda: fit(Counting())) is None
+    resumed, stock = run_here(cluster, lambda: fit(Counting())), fit(Counting(), is_stock=True)
+    torch.testing.assert_close(resumed.lightning_module.line.weight, stock.lightning_module.line.weight)
+
+
+def test_a_replay_has_the_trainers_counters_and_random_numbers(cluster):
+    class Drawing(transformers.TrainerCallback):
+        def on_pre_optimizer_step(self, args, state, control, **_):
+            torch.rand(3)
+
+        def on_step_begin(self, args, state, control, **_):
+            if state.global_step == 3 and first_to("kill"):
+                trainers[-1].job.flush()
+                raise Killed
+
+    def program():
+        trainers.append(trainer := trainer_of(Drawing()))
+        steps.clear()
+
+        def shake(*_):
+            steps.append(trainer.state.global_step)
+            trainer.model.line.bias.data.add_(torch.rand(2) * trainer.state.global_step)
+
+        trainer.local = [steps]
+        trainer.create_optimizer().register_step_post_hook(shake)
+        return trainer.train().global_step
+
+    trainers, steps = [], []
+    assert [run_here(cluster, program, env=ALONE) for _ in range(2)] == [None, 4]
+    assert steps == [0, 1, 2, 3]
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.bool])
+def test_an_accelerators_checksum_shows_one_element_and_new_signs(monkeypatch, dtype):
+    monkeypatch.setattr(observers._native, "checksum_of_gradient", lambda _: None)
+    values = torch.ones(1 << 16, dtype=dtype)
+    others = [values.index_fill(0, torch.tensor([77]), 0), *([] if dtype == torch.bool else [-values])]
+    assert torch.equal(observers._mark(values), observers._mark(values.clone()))
+    assert not any(torch.equal(observers._mark(values), observers._mark(other)) for other in others)

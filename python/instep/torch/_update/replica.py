@@ -3,7 +3,7 @@
 import functools
 import itertools
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any
+from typing import Any, Protocol
 
 import torch
 from torch.amp.grad_scaler import GradScaler
@@ -44,6 +44,14 @@ _OTHER_STRUCTURE = (
 )
 
 
+class Counters(Protocol):
+    """A trainer's counts of steps and epochs, which are no part of the state, since they follow from the step."""
+
+    def count_for_optimizers(self, step: int) -> None: ...
+
+    def count_for_schedulers(self, step: int) -> None: ...
+
+
 class Training(Trained):
     def __init__(
         self,
@@ -67,6 +75,7 @@ class Training(Trained):
         self.results = Results(self.parameters)
         self._instep_uploader = self.results.uploader
         self._on_apply = on_apply
+        self.counters: Counters | None = None
         self.local_steps: int | None = None
         """With how many local steps the job has taken its own, if any."""
 
@@ -208,6 +217,8 @@ class Training(Trained):
                 self._apply_uncompiled(self, update)
 
     def _apply(self, update: Update) -> None:
+        if self.counters:
+            self.counters.count_for_optimizers(update.step)
         is_amended = self.state.begin_apply(update)
         if is_amended:
             self._outside.note_load()
@@ -284,6 +295,8 @@ class Training(Trained):
                 raise wrapper.skipping_error(step)
 
     def _after_the_optimizers(self, update: Update) -> None:
+        if self.counters:
+            self.counters.count_for_schedulers(update.step)
         holds = update[HOLDS_SCHEDULE].tolist() if self.skipped and HOLDS_SCHEDULE in update else [False]
         for scheduler, is_held in zip(self._schedulers, itertools.cycle(holds)):
             if not is_held:
