@@ -15,7 +15,7 @@ from ._errors import MismatchError, Refused, UnsupportedType, UsageError, whole_
 from ._native import Handle
 from ._process.group import gather
 from ._records import Membership, Receipt, receipt_from
-from ._sampling.watch import DataWatch, OwnReport
+from ._sampling.watch import DataWatch
 
 Op = Literal["mean", "sample_mean", "sum", "min", "max"]
 T = TypeVar("T")
@@ -51,7 +51,6 @@ class Step(_native.Submitter):
         "_membership",
         "_records",
         "_refusal",
-        "_report",
         "_weight",
         "kept",
         "number",
@@ -73,7 +72,6 @@ class Step(_native.Submitter):
         kept: Sequence[int] = (),
     ) -> None:
         self._data = data
-        self._report: OwnReport | None = None
         self._callbacks = callbacks
         self._records = records
         self._membership: Membership | None = None
@@ -131,6 +129,17 @@ class Step(_native.Submitter):
         reason = self._job.take_refusal(self._ticket)
         if self._refusal is None:
             self._refusal = reason
+
+    def use(self, *data: object) -> None:
+        """Says which `instep.data` sets or mixes the job trains on. It holds for the rest of the loop.
+
+        A loop needs it only if its steps read several. Call it before they are read, alike on every worker.
+
+        Args:
+            data: The first has the job's positions, and a set with `begins_at` has them from there on. The job compares
+                any others too, and the program deals their positions. Data that are left out are not compared.
+        """
+        self._data.use(self, data)
 
     def abort(self) -> None:
         """Gives the attempt up, so that the step is offered to every member again. It doesn't wait.
@@ -247,13 +256,12 @@ class Step(_native.Submitter):
         self._check_has_read_samples()
         self._data.end_step(self)
         try:
-            self._report = self._report or self._data.report()
-            if self._report and self.refusal is None:
-                self._report.submit(self._job, self._ticket)
+            if self.refusal is None:
+                self._data.submit(self, self._job, self._ticket)
             self._submit_records()
             return end(self._ticket)
         except MismatchError as error:
-            if self._data.note_refusal(error):
+            if self._data.judge(self._job, error, is_named=True):
                 return None
             raise
 

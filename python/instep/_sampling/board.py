@@ -1,95 +1,77 @@
-"""Memory that a worker shares with its child processes, since any of them may make or read an `instep.data` set.
+"""Memory that a worker shares with its child processes, since any of them may read an `instep.data` set.
 
-Each notes there which data sets it has made and read. The worker publishes the job's orders, which all of them follow.
+The worker publishes the job's plan, which all of them follow. Each notes where it reads, which may refute a statement.
 """
 
 import contextlib
+import enum
 import fcntl
+import json
 import mmap
 import os
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
 
 from .._native import memfd_create
-from .._state.data_orders import MIX_SIZES, DataOrders, Sizes, Stage
+from .._state.data_orders import Sizes, Source, Stage
+from .._state.data_plan import Name, Plan
+from .schedules import Schedule
 
 _VARIABLE = "INSTEP_DATA_BOARD"
 """Tells a child that is not forked where the board is."""
 _NAME = "data-board-of-instep"
+_FARTHEST = 2**63 - 1
 
 
-class Key(NamedTuple):
-    """A data set as the program has described it."""
+class Moment(enum.IntEnum):
+    BETWEEN_STEPS = 0
+    IN_A_STEP = 1
+    IN_AN_EVALUATION = 2
 
-    identity: int
-    """A digest of all that decides its order, except the batch sizes."""
-    size: int
-    begins_at: int
-    """-1 if the program has not said."""
-    global_batch: int
-    micro_batch: int
-
-    @property
-    def sizes(self) -> Sizes:
-        return Sizes(self.global_batch, self.micro_batch)
-
-
-class MixStage(NamedTuple):
-    """The positions for which a mix has one list of weights."""
-
-    identity: int
-    """A digest of all that decides its items, which includes the earlier stages."""
-    start: int
-    end: int
-    only_set: int
-    """The identity of a set that gives all items from position 0 on, as it would without a mix, or 0."""
-
-
-ENDLESS = 2**62
 
 _ROW = np.dtype(
     [
-        ("key", np.int64, len(Key._fields)),
-        # The value of `steps` when the set was last made, or 0 if that was for an earlier job.
-        ("made_in", np.int64),
-        # One more than the highest position that a step has read since the last report, or 0.
-        ("end_in_a_step", np.int64),
-        # Whether the first of those reads was in the first batch of a pass.
-        ("begins_a_pass", np.int64),
-        # One more than the last pass that has been read.
-        ("passes", np.int64),
+        ("key", np.int64, len(Source._fields)),
+        # These are values of `clock`: when the data were last made, read in a step, and read at each of the `probes`.
+        ("made", np.int64),
+        ("read", np.int64),
+        ("probed", np.int64, 2),
+        # One more than the highest position that has been read outside an evaluation.
+        ("reach", np.int64),
         # Under 0.2.0 either of these gave other items.
         ("has_numpy_positions", np.int64),
         ("shards_before_joining", np.int64),
-        # Only a `MixStage` has these two.
-        ("stage_end", np.int64),
-        ("only_set", np.int64),
-        # Whether it is a stage of a mix that any step of this worker has read.
-        ("is_dealing", np.int64),
-        # Whether the job had read any set of that mix by then.
-        ("has_used_sets", np.int64),
     ]
 )
-_HEADER = np.dtype([("steps", np.int64), ("is_in_a_step", np.int64), ("version", np.int64)])
+_HEADER = np.dtype(
+    [
+        # It counts attempts.
+        ("clock", np.int64),
+        ("moment", np.int64),
+        # The worker's first and last sample in this attempt.
+        ("probes", np.int64, 2),
+        ("version", np.int64),
+    ]
+)
 
 
 class Board:
-    """One file has a header and a row for each data set. The other has the job's orders, as text."""
+    """One file has a header and a row for each data set or mix. The other has the job's plan, as text."""
 
     def __init__(self, owner: int, table: int, text: int) -> None:
         self.owner = owner
         self._table, self._text = table, text
         self.header: Any = np.frombuffer(mmap.mmap(table, _HEADER.itemsize), _HEADER)[0]
         self._rows: Any = np.empty(0, _ROW)
-        self._version, self._orders = 0, DataOrders()
+        self._version, self._plan = 0, Plan()
 
     @classmethod
     def create(cls) -> "Board":
         table, text = memfd_create(_NAME), memfd_create(_NAME)
-        os.write(table, np.array((1, 0, 0), _HEADER).tobytes())
+        os.write(table, bytes(_HEADER.itemsize))
         fcntl.fcntl(table, fcntl.F_SETFL, os.O_APPEND)
         return cls(os.getpid(), table, text)
 
@@ -117,7 +99,7 @@ class Board:
             self._rows = np.frombuffer(mmap.mmap(self._table, size), _ROW, count, _HEADER.itemsize)
         return self._rows
 
-    def index_of(self, key: Key) -> int:
+    def index_of(self, key: Source) -> int:
         """If two processes add the same row at once, both use the first."""
         while not len(found := np.flatnonzero((self.rows()["key"] == key).all(axis=1))):
             row = np.zeros(1, _ROW)
@@ -128,19 +110,19 @@ class Board:
     def row(self, index: int) -> Any:
         return self._rows[index]
 
-    def publish(self, orders: DataOrders) -> None:
-        if orders is not self._orders:
+    def publish(self, plan: Plan) -> None:
+        if plan is not self._plan:
             with self._locked(fcntl.LOCK_EX):
-                os.ftruncate(self._text, os.pwrite(self._text, orders.json.encode(), 0))
+                os.ftruncate(self._text, os.pwrite(self._text, f"[{plan.orders.json},{plan.json}]".encode(), 0))
                 self.header["version"] += 1
-                self._version, self._orders = int(self.header["version"]), orders
+                self._version, self._plan = int(self.header["version"]), plan
 
-    def orders(self) -> DataOrders:
+    def plan(self) -> Plan:
         if self._version != self.header["version"]:
             with self._locked(fcntl.LOCK_SH):
                 text = os.pread(self._text, os.fstat(self._text).st_size, 0)
-                self._version, self._orders = int(self.header["version"]), DataOrders.from_json(text.decode())
-        return self._orders
+                self._version, self._plan = int(self.header["version"]), Plan.from_lists(*json.loads(text))
+        return self._plan
 
     @contextlib.contextmanager
     def _locked(self, kind: int) -> Iterator[None]:
@@ -153,105 +135,130 @@ class Board:
     @contextlib.contextmanager
     def reading(self, *, for_the_step: bool) -> Iterator[None]:
         """Says whether what is read meanwhile is the job's data. What an evaluation reads is not."""
-        before, self.header["is_in_a_step"] = int(self.header["is_in_a_step"]), for_the_step
+        before = int(self.header["moment"])
+        self.header["moment"] = Moment.IN_A_STEP if for_the_step else Moment.IN_AN_EVALUATION
         try:
             yield
         finally:
-            self.header["is_in_a_step"] = before
+            self.header["moment"] = before
+
+
+class Made:
+    """The data that this process has made for its present job, also those that it has dropped since."""
+
+    def __init__(self) -> None:
+        self.all: dict[Source, Schedule] = {}
+        self.with_beginning: list[Schedule] = []
+        self._mixed: set[Source] = set()
+        self._sampled: set[Source] = set()
+
+    def add(self, data: Schedule) -> None:
+        if data.row not in self.all:
+            self.all[data.row] = data
+            self.with_beginning += [data] * (data.begins_at is not None)
+            self._mixed.update(data.sources.values() if data.is_mix else ())
+
+    def note_sampler(self, data: Schedule) -> None:
+        self._sampled.add(data.row)
+
+    def stands_alone(self, data: Schedule) -> bool:
+        """A set that is only a part of a mix doesn't."""
+        return data.row not in self._mixed or data.row in self._sampled
+
+    def alone(self) -> list[Schedule]:
+        return list(filter(self.stands_alone, self.all.values()))
 
 
 _board = Board.of_the_worker() or Board.create()
 _board.export()
 _entries: "weakref.WeakSet[Entry]" = weakref.WeakSet()
+_made = Made()
 
 
 def board() -> Board:
     return _board
 
 
+def made() -> Made:
+    return _made
+
+
 def begin_job() -> Board:
     """Forgets all about an earlier job of this process, or about that of its parent."""
-    global _board
+    global _board, _made
     if _board.owner != os.getpid():
         _board = Board.create()
     _board.export()
-    _board.publish(DataOrders())
-    _board.header["steps"], _board.header["is_in_a_step"] = 1, 0
-    rows = _board.rows()
-    for name in "made_in", "end_in_a_step", "passes", "has_numpy_positions", "shards_before_joining", "is_dealing":
-        rows[name] = 0
+    _board.publish(Plan())
+    _board.header["clock"] += 1
+    _board.header["moment"] = Moment.BETWEEN_STEPS
+    _board.rows()["has_numpy_positions"] = 0
+    _made = Made()
     for entry in list(_entries):
-        entry.note_made()
+        _made.add(entry.schedule)
     return _board
 
 
-class Entry:
-    """A data set's row of the board, in whichever process it is."""
+class Sampled(NamedTuple):
+    """What a sampler of a set was known by, up to 0.3.0."""
 
-    def __init__(self, key: Key, shards_before_joining: int = 0) -> None:
-        self.key = key
-        self.shards_before_joining = shards_before_joining
-        self._period = 2**62 // key.size * key.size
-        """The positions of a set that begins late may not fit into a row."""
-        self._board, self._index = _board, _board.index_of(key)
-        self._stages: tuple[DataOrders | None, tuple[Stage, ...]] = None, ()
+    size: int
+    fingerprint: int
+    content: int
+
+
+def sampled_as(data: Schedule, plan: Plan) -> dict[Name, Sampled]:
+    """That had the batch sizes with which the job first read the set."""
+    describers, found = {entry.schedule.row: entry.describe for entry in list(_entries)}, {}
+    for name, source in data.sources.items():
+        if (describe := describers.get(source)) and not name.twin:
+            order = plan.orders.find(source.identity, source.sizes)
+            found[name] = describe(order.stages[0].sizes if order else source.sizes)
+    return found
+
+
+class Entry:
+    """The row of a data set or a mix, in whichever process it is."""
+
+    def __init__(self, schedule: Schedule, describe: Callable[[Sizes], Sampled] | None = None) -> None:
+        self.schedule = schedule
+        self.describe = describe
+        self._board, self._index = _board, _board.index_of(schedule.row)
+        self._stages: tuple[Plan | None, tuple[Stage, ...]] = None, ()
         _entries.add(self)
-        if not self._row()["made_in"]:
-            self.note_made()
+        _made.add(schedule)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return Entry, (self.key, self.shards_before_joining)
+        return Entry, (self.schedule, self.describe)
 
     def _row(self) -> Any:
         if self._board is not _board:
-            self._board, self._index = _board, _board.index_of(self.key)
+            self._board, self._index = _board, _board.index_of(self.schedule.row)
         return _board.row(self._index)
 
-    def note_made(self) -> None:
+    def note_made(self, shards_before_joining: int = 0) -> None:
         row = self._row()
-        row["made_in"], row["shards_before_joining"] = _board.header["steps"], self.shards_before_joining
+        row["made"], row["shards_before_joining"] = _board.header["clock"], shards_before_joining
 
-    def note_read(self, position: int, *, is_numpy: bool) -> None:
-        row, lap = self._row(), position // self.key.size
-        if row["passes"] <= lap:
-            row["passes"] = lap + 1
-        if not row["made_in"]:
-            self.note_made()
-        if _board.header["is_in_a_step"]:
-            if not (end := row["end_in_a_step"]):
-                row["begins_a_pass"] = position % self.key.size < self.key.global_batch
-            row["end_in_a_step"] = max(end, position % self._period + 1)
+    def note_read(self, position: int, *, is_numpy: bool = False) -> None:
+        clock, moment, probes, _ = _board.header.item()
+        if moment == Moment.IN_AN_EVALUATION:
+            return
+        row = self._row()
+        if position >= int(row["reach"]):
+            row["reach"] = min(position + 1, _FARTHEST)
+        if moment == Moment.IN_A_STEP:
+            row["read"] = clock
+            for index, probe in enumerate(probes.tolist()):
+                if position == probe:
+                    row["probed"][index] = clock
             if is_numpy:
                 row["has_numpy_positions"] = 1
 
     def stages(self) -> tuple[Stage, ...]:
-        """The job's, and the program's own sizes from the first pass that the job has not begun."""
-        if (orders := _board.orders()) is not self._stages[0]:
-            order = orders.find(self.key.identity, sizes := self.key.sizes)
-            self._stages = orders, (Stage(0, sizes),) if order is None else order.stages_with(sizes)
+        """A set's batch sizes: the job's, and the program's own from the first pass that the job has not begun."""
+        if (plan := _board.plan()) is not self._stages[0]:
+            source = self.schedule.row
+            order = plan.orders.find(source.identity, source.sizes)
+            self._stages = plan, (Stage(0, source.sizes),) if order is None else order.stages_with(source.sizes)
         return self._stages[1]
-
-
-class MixStageEntry(Entry):
-    def __init__(self, stage: MixStage) -> None:
-        self._stage = stage
-        super().__init__(Key(stage.identity, 1, stage.start, *MIX_SIZES))
-        self.note_made()
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return MixStageEntry, (self._stage,)
-
-    def note_made(self) -> None:
-        super().note_made()
-        row = self._row()
-        row["stage_end"], row["only_set"] = self._stage.end, self._stage.only_set
-
-    def is_first_read_in_a_step(self) -> bool:
-        """Another mix may share this stage, and end it elsewhere."""
-        row = self._row()
-        return bool(_board.header["is_in_a_step"] and not (row["is_dealing"] and row["stage_end"] == self._stage.end))
-
-    def note_dealing(self, *, has_used_sets: bool) -> None:
-        self.note_made()
-        self._row()["has_used_sets"] = has_used_sets
-        self._row()["is_dealing"] = 1

@@ -1,346 +1,348 @@
-"""Compares the `instep.data` sets that a worker's step has read with the job's, before that step can be agreed.
+"""Takes a worker's statements of its data, and compares them with the job's plan before a step can be agreed."""
 
-| the step has read | what happens |
-| --- | --- |
-| a set that the job is using | It has got the job's order, whatever its batch sizes are. |
-| another, and the program has made all that the job is using | It enters the job. |
-| another, whose `begins_at` is not before this step | It enters the job. |
-| another, at the start of a pass, and the job has finished a pass of each that the program lacks | It enters the job. |
-| one whose pass the job has finished, at the end of a pass or the start of one | It has got the job's order. |
-| another, and a new sampler begins a pass with this step | It enters the job. |
-| another | `StateMismatch`. |
-| another than a second member, and neither has made the other's | `StateMismatch`. |
-| one of several that the job tells apart only by their batch sizes, which have changed | `StateMismatch`. |
-| two that share an order, and begin a pass with different sizes | `StateMismatch`. |
-
-`mixes.py` has the rules for the weights of a mix.
-"""
-
-import collections
 import contextlib
-import functools
-from typing import Any, NamedTuple, NoReturn
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
 from .. import _native
 from .._arrays.tensors import Array
-from .._errors import MismatchError, Refused, StateMismatch
-from .._state.data_orders import DataOrder, DataOrders, Sizes
+from .._errors import MismatchError, Refused, UnsupportedType, UsageError
+from .._state import released_reports
+from .._state.data_plan import Change, JobStage, Name, Plan
 from .._state.structure import Structure
-from .board import Key, begin_job
-from .mixes import Stages
-from .reports import FURTHER, FURTHER_COUNT, MOST_NEW, NAME, ONLY_MADE, New, Report, from_rows, to_further
+from . import refusals, released, rule
+from .board import Moment, Sampled, begin_job, made, sampled_as
+from .headers import CHANGE, HEADER, REACH, Header, Kind, headers_in, is_tie
+from .reads import Loop, Reads, with_successors
+from .refusals import HARM, SAME_EVERYWHERE, described, refuse
+from .schedules import Schedule, Statement, Turn
 
-_HARM = "so some items would be trained twice and others never"
-_SAME_EVERYWHERE = "hint: give every worker the same data and options, and don't add a rank to the seed"
+
+class ReleasedPlace(NamedTuple):
+    """Where a set's sampler stood under an earlier release."""
+
+    own: int
+    end: int
+    """The position after the last that any sampler had had."""
 
 
-class _Matches(NamedTuple):
-    """For each row of the board, the job's order that it follows. A step then visits only the rows that it has read."""
-
-    orders: DataOrders
-    indexes: Array
-    """-1 if the job has none."""
-    passes: Array
-
-    @staticmethod
-    def of(orders: DataOrders, rows: Any) -> "_Matches":
-        found = [orders.find(key.identity, key.sizes) for key in map(Key._make, rows["key"].tolist())]
-        indexes = [orders.indexes[order] if order else -1 for order in found]
-        passes = [order.passes if order else np.iinfo(np.int64).max for order in found]
-        return _Matches(orders, np.array(indexes, np.int64), np.array(passes, np.int64))
+def plan_after(plan: Plan, tensors: Mapping[str, bytes]) -> Plan:
+    """`tensors` are an agreed step's."""
+    if (report := tensors.get(released_reports.REPORT)) is not None:
+        orders = released_reports.orders_after(plan.orders, report, tensors.get(released_reports.FURTHER, b""))
+        return plan if orders is plan.orders else Plan(orders)
+    if REACH not in tensors:
+        return plan
+    end, is_by_hand = np.frombuffer(tensors[REACH], np.int64).tolist()
+    return plan.after(Change.decoded(tensors.get(CHANGE, b"")), end, is_by_hand=bool(is_by_hand))
 
 
 class DataWatch:
     def __init__(self) -> None:
         self.board = begin_job()
+        self.loads = 0
+        """During a load and its replay, a loader's processes follow earlier plans."""
+        self.released_place: Callable[[Sampled], ReleasedPlace | None] = lambda _: None
+        self.has_new_shuffle = False
+        """Whether an `instep.torch.Sampler` takes over in this step."""
         self._structure: Structure
-        self._matches = _Matches.of(DataOrders(), self.board.rows())
-        self._has_had_a_step = False
-        self._has_resumed = False
+        self._followed: Plan | None = None
+        self._known = Plan()
+        """The job's plan, with the places that an earlier release has saved for the stated sets."""
+        self._released: dict[Name, ReleasedPlace] = {}
+        self._looked_up: set[Schedule] = set()
+        self._loop = self._last_loop = Loop()
         self._step: object = None
+        self._number = self._dealt = 0
         self._samples: list[int] = []
-        self.has_new_sampler = False
-        """Whether one takes over from the job's in this step, which shows that other data are meant."""
-        self._reports = False
-        """Whether its steps have a `Report`. Those of a job without `instep.data` are spared it."""
-        self._number = 0
-        self._gathers_in: int | None = None
-        """The step in which some member is known to have further sets."""
+        """The worker's first and last in this attempt, if it has any."""
+        self._reads: Reads
+        self._stated_turn: Schedule | None = None
+        """The data whose sampler has this attempt."""
+        self._has_stepped_without_data = False
+        self._own = Header()
+        self._submitted: set[str] = set()
+        self._borrowed: Header | None = None
+        """Another member's, for a worker that has no samples in this step."""
+        self._has_retried = False
+
+    @property
+    def plan(self) -> Plan:
+        """What the reads follow. If a sampler or a mix takes over in this step, it has that already."""
+        return self.board.plan()
 
     def follow(self, structure: Structure) -> None:
-        """Gives the job's orders to every process of this worker."""
+        """Gives the job's plan to every process of this worker."""
         self._structure = structure
-        self.board.publish(structure.data)
+        if structure.data is not self._followed:
+            self._followed = structure.data
+            self._publish()
 
-    def begin_loop(self) -> None:
-        self._reports |= bool(self.board.rows()["made_in"].any())
+    def note_load(self) -> None:
+        self.loads += 1
+        self.board.rows()["reach"] = 0
+        self._released, self._looked_up, self._has_stepped_without_data = {}, set(), False
+        self._loop.was_at_jobs_positions = False
 
-    def begin_step(self, step: object, number: int, samples: list[int]) -> None:
-        self._number, self._samples, self.has_new_sampler = number, samples, False
-        self.board.publish(self._structure.data)
-        header, self._step = self.board.header, step
-        if not self._has_had_a_step:
-            self._has_had_a_step, self.board.rows()["passes"] = True, 0
-            self._has_resumed = number > 1
-        header["steps"] += 1
-        header["is_in_a_step"] = 1
+    def _publish(self) -> None:
+        plan = self._structure.data
+        known = plan.places_at(plan.stage.since) if plan.stage and self._released else {}
+        further = {name: place.own for name, place in self._released.items() if name not in known}
+        self._known = replace(plan, waiting={**further, **plan.waiting}) if further else plan
+        self.board.publish(self._known)
+
+    def begin_step(self, step: object, loop: Loop, number: int, samples: list[int], dealt: int) -> None:
+        if not self._number:
+            self.board.rows()["reach"] = 0
+        elif number != self._number and self._structure.data.stage is None:
+            self._has_stepped_without_data = self._last_loop.statement is None and bool(self._samples)
+        if number != self._number:
+            self._borrowed, self._has_retried = None, False
+        self._step, self._loop, self._number, self._dealt = step, loop, number, dealt
+        self._samples = samples[:1] + samples[-1:]
+        self._stated_turn, self.has_new_shuffle, self._submitted = None, False, set()
+        self._reads = Reads(self.board, dealt, samples)
+        loop.first_clock = loop.first_clock or int(self.board.header["clock"])
+        self.board.header["moment"] = Moment.IN_A_STEP
 
     def end_step(self, step: object) -> None:
         """A loop that was left may be closed only after another has begun a step."""
-        if step is self._step:
-            self.board.header["is_in_a_step"], self._step = 0, None
+        if step is self._step and self.board.header["moment"] == Moment.IN_A_STEP:
+            self.board.header["moment"] = Moment.BETWEEN_STEPS
 
-    def note_refusal(self, refusal: BaseException | None) -> bool:
-        """Whether only some members had a report, or further sets. All see that mismatch, and then send those too."""
-        if not (isinstance(refusal, MismatchError) and refusal.tensor in (NAME, FURTHER_COUNT)):
+    def note_shuffle(self) -> None:
+        self._reads.is_shuffled = True
+
+    def use(self, step: object, data: Sequence[object]) -> None:
+        if step is not self._step or self._submitted:
+            raise UsageError("step.use() was called after the step had ended\nhint: call it first in the loop's body")
+        schedules = []
+        for each in data:
+            if not isinstance(schedule := getattr(each, "_schedule", None), Schedule):
+                raise UnsupportedType(
+                    f"step.use() takes data sets and mixes of instep.data, not a {type(each).__name__}\n"
+                    "hint: pass those that it reads, each as an argument of its own"
+                )
+            schedules.append(schedule)
+        loop = self._loop
+        loop.named = tuple(dict.fromkeys(schedules))
+        if loop.statement and loop.statement.turn:
+            self.take_turn(loop.statement.main[0], loop.statement.turn)
+        else:
+            self.state(Statement.of(loop.named))
+
+    def take_turn(self, data: Schedule, turn: Turn) -> None:
+        """A sampler states its data."""
+        if self._stated_turn and self._stated_turn.row != data.row:
+            raise UsageError(
+                f"this step takes items from the samplers of two data sets, and only one can have its positions\n"
+                f"hint: read {described(data)} at step.samples, and name both with step.use(first, second)"
+            )
+        self._stated_turn = data
+        self.state(Statement((data,), tuple(it for it in self._loop.named or () if it.row != data.row), turn))
+
+    def state_for_trainer(self, statement: Statement) -> None:
+        """What its loader lacks is only evaluated."""
+        self._loop.named = ()
+        self.state(statement)
+
+    def is_for_another_turn(self, data: Schedule, position: int) -> bool:
+        """Whether the open step has this position, and no sampler of these data yet."""
+        if not self._samples or (self._stated_turn and self._stated_turn.row == data.row):
             return False
-        self._reports = True
-        if refusal.tensor == FURTHER_COUNT:
-            self._gathers_in = refusal.step
+        return self.board.header["moment"] == Moment.IN_A_STEP and self._samples[0] <= position <= self._samples[1]
+
+    def state(self, statement: Statement) -> None:
+        self._loop.statement, self._loop.is_default = statement, False
+        self._prepare(statement)
+
+    def _prepare(self, statement: Statement) -> None:
+        """A sampler or a mix that takes over has its positions from the job, so its reads must have them at once."""
+        data = statement.data_at(self._dealt) or next(iter(statement.main), None)
+        if data is None or not (data.is_mix or statement.turn) or statement.is_by_hand:
+            return
+        before = data.shifts(self.plan)
+        self._look_up(statement)
+        attempt = replace(self._attempt(self._dealt), is_at_jobs_positions=not self._reads.is_shuffled)
+        plan = self._known
+        for stage in self._converted(statement):
+            plan = plan.entering(stage)
+        for stage in rule.stages_of(plan, statement, replace(attempt, end=self._dealt + 1)):
+            plan = plan.entering(stage)
+        self.board.publish(plan)
+        has_read = self._reads.has_read(data) or self._reads.has_read_ahead(data)
+        if has_read and not statement.turn and data.shifts(plan) != before:
+            refuse(
+                f"this step has read {described(data)} before it knew where the job stands in those sets, {HARM}\n"
+                "hint: call step.use(data) before a step reads it. To fetch ahead, use data.sampler(job)",
+                UsageError,
+            )
+
+    def _look_up(self, statement: Statement) -> None:
+        for data in set(statement.main) - self._looked_up:
+            self._looked_up = {*statement.main}
+            places = {name: self.released_place(it) for name, it in sampled_as(data, self._structure.data).items()}
+            if found := {name: place for name, place in places.items() if place and name not in self._released}:
+                self._released |= found
+                self._publish()
+
+    def _converted(self, statement: Statement) -> list[JobStage]:
+        plan = self._structure.data
+        if plan.stage or not statement.main or not (plan.orders.all or self._released):
+            return []
+        samplers = {name: place.own + self._dealt - place.end for name, place in self._released.items()}
+        return list(filter(None, [released.stage_of(plan, statement, self._dealt, samplers)]))
+
+    def _attempt(self, end: int) -> rule.Attempt:
+        return rule.Attempt(
+            self._dealt,
+            end,
+            first_sample=self._samples[0] if self._samples else None,
+            is_at_jobs_positions=False,
+            has_new_shuffle=self.has_new_shuffle,
+            may_be_in_mid_pass=not self._has_stepped_without_data,
+        )
+
+    def _default(self) -> Statement | None:
+        if self._samples:
+            earlier = self._last_loop.statement
+            data = earlier.data_at(self._samples[-1]) if earlier and not earlier.turn else None
+            return earlier if data and self._reads.are_at_jobs_positions(data) else self._reads.default()
+        # A process can't take over another member's header, since the rest of its group has its own.
+        if _native.place_in_group()[1] == 1:
+            return None
+        stage, alone = self._known.stage, made().alone()
+        jobs = [it for it in alone if stage and (span := it.at(stage.since)) and span.is_the_jobs(stage)]
+        return Statement.of(jobs or alone) if len(jobs or alone) == 1 else None
+
+    def _settle(self, end: int) -> tuple[Statement | None, bool]:
+        """The step's statement, and whether its reads are at the job's positions. `None` leaves the plan as it is."""
+        loop = self._loop
+        if loop.statement is None and (default := self._default()):
+            loop.statement = default
+            self._prepare(default)
+        self._last_loop = loop
+        if loop.statement is None:
+            return Statement() if self._samples else None, False
+        if loop.is_default:
+            loop.statement = with_successors(loop.statement, self._dealt, end)
+        statement, reads = loop.statement, self._reads
+        data = statement.data_at(self._samples[-1]) if self._samples else None
+        if statement.is_by_hand or not self._samples:
+            return statement, False
+        is_there = data is not None and (
+            statement.turn is not None or reads.are_at_jobs_positions(data, as_before=loop.was_at_jobs_positions)
+        )
+        if loop.named is None:
+            reads.check_are_stated(statement)
+        if data and not is_there and reads.has_read(data) and len(data.spans) > 1:
+            refusals.shuffled_mix()
+        if data and not is_there and not reads.has_read(data) and loop.is_default and loop.was_at_jobs_positions:
+            reads.check_none_is_ahead(data, loop)
+        loop.was_at_jobs_positions = is_there
+        return statement, is_there
+
+    def _change(self, statement: Statement | None, attempt: rule.Attempt) -> tuple[Header, bytes]:
+        if statement is None:
+            return Header(), b""
+        self._look_up(statement)
+        converted = self._converted(statement)
+        change = rule.change_of(self._known, statement, attempt, converted)
+        if self._structure.began_earlier:
+            for source in change.sources:
+                if source.identity not in self._known.orders.by_identity:
+                    released.check_is_read_as_ever(source, attempt.dealt)
+        starts = [stage.start for stage in change.stages[len(converted) :] if not stage.is_paused]
+        starts += [statement.turn.begins_at or 0] if starts and statement.turn else []
+        if any(start >= max(attempt.dealt, 1) for start in starts):
+            kind = Kind.NAMED_POSITION
+        else:
+            kind = Kind.OTHER_DATA if change.stages or change.beside is not None else Kind.BATCH_SIZES
+        return Header.of(kind, text := change.encoded()), text
+
+    def submit(self, step: object, job: _native.Job, ticket: int) -> None:
+        """After a timeout it may be called again."""
+        if step is not self._step or REACH in self._submitted:
+            return
+        if not (len(self.board.rows()) or self._known.stage or self._borrowed):
+            return
+        end = job.fresh_positions()[1]
+        statement, is_there = self._settle(end)
+        attempt = replace(self._attempt(end), is_at_jobs_positions=is_there)
+        self._own, change = self._change(statement, attempt)
+        if change:
+            # This ties the step, since a resize may move its end.
+            with contextlib.suppress(Refused):
+                job.membership(ticket)
+            if (end := job.fresh_positions()[1]) != attempt.end:
+                self._own, change = self._change(statement, replace(attempt, end=end))
+        header = self._borrowed or self._own
+        if not (header.length or self._known.stage):
+            return
+        numbers = np.zeros(header.length, np.int32) if self._borrowed else np.frombuffer(change, np.int32)
+        reach = [self._samples[-1] + 1 if self._samples else 0, self._is_by_hand(statement, is_there=is_there)]
+        tensors: dict[str, Array] = {
+            HEADER: np.empty(header.shape, np.int32),
+            CHANGE: numbers,
+            REACH: np.array(reach, np.int64),
+        }
+        for name, tensor in tensors.items():
+            if name not in self._submitted and (name != CHANGE or header.length):
+                job.submit(ticket, name, tensor, "max", 0)
+                self._submitted.add(name)
+
+    def _is_by_hand(self, statement: Statement | None, *, is_there: bool) -> bool:
+        """Data that the step has not read at all show nothing, unless it has read others in their place."""
+        if is_there or statement is None or not self._samples:
+            return False
+        data = statement.data_at(self._samples[-1])
+        if data is None or not (statement.is_by_hand or statement.beside or self._reads.has_read(data)):
+            return False
+        rule.check_sizes_by_hand(self._known, data.sources)
         return True
 
-    def report(self) -> "OwnReport | None":
-        rows, orders = self.board.rows(), self._structure.data
-        if not (self._reports or orders.all or (len(rows) and rows["end_in_a_step"].any())):
-            return None
-        if self._matches.orders is not orders or len(self._matches.indexes) != len(rows):
-            self._matches = _Matches.of(orders, rows)
-        return OwnReport(
-            self._structure,
-            rows,
-            self._matches,
-            self._samples,
-            has_new_sampler=self.has_new_sampler,
-            is_older_job=self._has_resumed and not orders.all,
-            gathers=self._gathers_in == self._number,
-        )
-
-
-class OwnReport:
-    """This worker's report to one step."""
-
-    def __init__(
-        self,
-        structure: Structure,
-        rows: Any,
-        matches: _Matches,
-        samples: list[int],
-        *,
-        has_new_sampler: bool,
-        is_older_job: bool,
-        gathers: bool,
-    ) -> None:
-        """An older job has had steps without saving an order, as under an earlier release.
-
-        `gathers` says that another member has further sets.
-        """
-        self._gathers = gathers
-        self._structure = structure
-        self._rows = rows
-        self._has_new_sampler = has_new_sampler
-        self._orders = structure.data
-        self._report = Report(self._orders)
-        self._entering: dict[Key, Any] = {}
-        """The sets that the step has read and the job is not using, with their rows."""
-        self._resized: list[int] = []
-        """The orders in which the step has begun a pass with new sizes."""
-        self._beginning: dict[int, Key] = {}
-        """For each order in which the step has begun a pass, the set that has."""
-        self._new: list[New] = []
-        self._needed: dict[Key, int] = {}
-        """The sets that must enter with this step, and their passes."""
-        self._handles: dict[str, int] = {}
-        self._stages = Stages(rows, self._orders)
-        self._stages.note_samples(samples)
-        if samples:
-            self._report.set_first_position(samples[0])
-            if conflict := self._stages.conflict():
-                _refuse(conflict)
-        for each in ((rows["end_in_a_step"] > 0) | (rows["passes"] > matches.passes)).nonzero()[0].tolist():
-            self._note(rows[each], int(matches.indexes[each]))
-        read = [self._orders.all[index] for index in (self._report.uses["end"] > 0).nonzero()[0].tolist()]
-        goes_on = samples and not has_new_sampler and any(order.begins_at < 0 for order in read)
-        if goes_on and (conflict := self._stages.conflict_without_a_mix(samples[0])):
-            _refuse(conflict)
-        if self._new:
-            newest = matches.indexes[rows["made_in"] == rows["made_in"].max()]
-            self._report.uses["is_among_newest"][newest[newest >= 0]] = 1
-            made = set(map(Key._make, rows["key"][(rows["made_in"] > 0) & (matches.indexes < 0)].tolist()))
-            self._needed = _needed(self._new, made, is_older_job=is_older_job)
-            self._report.offer(_offer(self._needed, made))
-
-    def _note(self, row: Any, index: int) -> None:
-        key, end, passes = Key(*row["key"].tolist()), int(row["end_in_a_step"]), int(row["passes"])
-        order = self._orders.all[index] if index >= 0 else None
-        if order and (order.is_in_use or _goes_on_where_it_stopped(order, row)):
-            row["end_in_a_step"] = 0
-        elif end:
-            self._entering[key] = row
-        if order is None:
-            self._new.append(New(key, passes))
-            return
-        if end and len(alike := self._orders.by_identity[key.identity]) > 1:
-            self._check_are_told_apart(key, order, alike)
-        use = self._report.uses[index]
-        use["end"] = max(use["end"], end)
-        if end and passes > order.passes:
-            self._check_begins_pass_alone(key, index)
-        if passes > max(order.passes, use["passes"]):
-            use["passes"], use["sizes"], use["negated_sizes"] = passes, key.sizes, np.negative(key.sizes)
-            self._resized += [index] * (key.sizes != order.stages[-1].sizes)
-
-    def _check_begins_pass_alone(self, key: Key, index: int) -> None:
-        other = self._beginning.setdefault(index, key)
-        # With one lane, all sizes give the same order.
-        if other != key and any(each.global_batch != each.micro_batch for each in (key, other)):
-            _refuse(
-                f"this step begins a pass of {_in_full(key)}, and of {_in_full(other)}. They share one order in the "
-                f"job, {_HARM}\nhint: give them the same global_batch and micro_batch"
+    def judge(self, job: _native.Job, refusal: BaseException | None, *, is_named: bool) -> bool:
+        """Whether the members' changes have differed, and this worker may try the step again."""
+        if not (isinstance(refusal, MismatchError) and refusal.tensor == HEADER):
+            return False
+        statement, end = self._loop.statement, job.fresh_positions()[1]
+        if statement and self._loop.is_default:
+            statement = with_successors(statement, self._dealt, end)
+        # It may have been late for the attempt, or have carried its header from one with another end.
+        own = self._change(statement, self._attempt(end))[0] if statement else self._own
+        headers = headers_in(refusal)
+        leading = max(headers, key=lambda each: (each.kind == Kind.NAMED_POSITION, each.kind != Kind.NO_CHANGE))
+        if not self._samples and own.kind == Kind.NO_CHANGE:
+            borrows = leading not in (self._borrowed, own) and _native.place_in_group()[1] == 1
+            self._borrowed = leading if borrows else None
+            return not refusal.raised_on_all
+        if statement is None and not self._submitted and not is_named:
+            return True
+        if leading.kind == Kind.NAMED_POSITION and own.kind != Kind.NAMED_POSITION:
+            refuse(
+                f"other members have new weights or data for the positions from {self._dealt} to {end - 1}, and this "
+                f"worker lacks them, {HARM}\nhint: start this host with the program that the others have. Make a set "
+                "with begins_at before the step that reaches it"
             )
-
-    def _check_are_told_apart(self, key: Key, own: DataOrder, alike: list[DataOrder]) -> None:
-        rows = self._rows[(self._rows["made_in"] > 0) & (self._rows["key"][:, 0] == key.identity)]
-        made = {Key(*each).sizes for each in rows["key"].tolist()}
-        if _may_be_confused(key.sizes, own, alike, made):
-            jobs = {order.stages[-1].sizes for order in alike}
-            sizes = " and ".join("global_batch={}, micro_batch={}".format(*each) for each in sorted(jobs))
-            _refuse(
-                f"the job has {len(alike)} orders of {_described(key)}, and only their batch sizes say which is "
-                f"which. This worker has other sizes, {_HARM}\nhint: leave these data sets their sizes, which are "
-                f"{sizes}. Those of join() may change all the same"
+        if not is_named:
+            return True
+        others = {each.kind for each in headers if each != own}
+        wins = own.kind == Kind.NAMED_POSITION and own.kind not in others
+        stays = own.kind == Kind.NO_CHANGE and is_tie(refusal)
+        # Members without samples may be what the others consist of.
+        may_win = own.kind > Kind.BATCH_SIZES and others == {Kind.NO_CHANGE} and not self._has_retried
+        if not refusal.raised_on_all and (wins or stays or may_win or own != self._own):
+            self._has_retried = True
+            return True
+        if Kind.OTHER_DATA > max(own.kind, *others):
+            refuse(
+                f"the members give their data set different batch sizes for its next pass, {HARM}\n{SAME_EVERYWHERE}"
             )
-
-    def submit(self, job: _native.Job, ticket: int) -> None:
-        """Waits for the others' reports only if this one would change an order. It may be called again."""
-        handle = self._submit_once(job, ticket, NAME, self._report.numbers, "max")
-        if not (self._entering or self._resized or self._gathers):
-            return
-        with contextlib.suppress(Refused):
-            result = Report(self._orders, job.wait(ticket, handle))
-            self._check(result)
-            listed = dict(result.offers()[0])
-            further = [New(*each) for each in sorted(self._needed.items()) if listed.get(each[0], ONLY_MADE) < each[1]]
-            if further or self._gathers:
-                self._gather(job, ticket, further)
-        self._entering, self._resized, self._gathers = {}, [], False
-
-    def _submit_once(self, job: _native.Job, ticket: int, name: str, numbers: Array, op: str) -> int:
-        if name not in self._handles:
-            self._handles[name] = job.submit(ticket, name, numbers, op, 0)
-        return self._handles[name]
-
-    def _gather(self, job: _native.Job, ticket: int, own: list[New]) -> None:
-        """Members that have no further sets learn of these by a mismatch, and take part in the next attempt."""
-        count = job.wait(ticket, self._submit_once(job, ticket, FURTHER_COUNT, np.array([len(own)], np.int64), "max"))
-        _, rank, members, _ = job.membership(ticket)
-        numbers = to_further(own, int(count[0]), rank, len(members))
-        for theirs in job.wait(ticket, self._submit_once(job, ticket, FURTHER, numbers, "sum")):
-            self._check_reads_the_same(from_rows(theirs))
-
-    @functools.cached_property
-    def _made(self) -> set[Key]:
-        return set(map(Key._make, self._rows["key"][self._rows["made_in"] > 0].tolist()))
-
-    def _check_reads_the_same(self, offer: list[New]) -> None:
-        theirs = dict.fromkeys(each.key for each in offer if each.passes)
-        only_theirs = [key for key in theirs if key not in self._made]
-        only_own = [each.key for each in self._new if each.key not in theirs]
-        if only_theirs and only_own:
-            _refuse(
-                f"this worker reads {_in_full(only_own[0])}, and another reads {_in_full(only_theirs[0])}, "
-                f"{_HARM}\n{_SAME_EVERYWHERE}. Sort any list of files"
-            )
-
-    def _check(self, result: Report) -> None:
-        if conflict := self._stages.conflict(result):
-            _refuse(conflict)
-        identities = {key.identity for key in self._made}
-        lacking = [order for order in self._orders.all if order.is_in_use and order.identity not in identities]
-        unfinished = [order for order in lacking if not result.is_finished(order)]
-        for key, row in self._entering.items():
-            replaced = unfinished if row["begins_a_pass"] else lacking
-            if replaced and not self._has_new_sampler and key.begins_at < result.first_position:
-                _refuse(_other_data(key, replaced[0], result.first_position))
-            if self._structure.began_earlier and self._orders.find(key.identity, key.sizes) is None:
-                _check_is_read_as_ever(key, row, result.first_position)
-        for offer in result.offers():
-            self._check_reads_the_same(offer)
-        if any(map(result.has_several_sizes, self._resized)):
-            _refuse(
-                f"the members give their data set different batch sizes for its next pass, {_HARM}\n{_SAME_EVERYWHERE}"
-            )
-
-
-def _needed(read: list[New], made: set[Key], *, is_older_job: bool) -> dict[Key, int]:
-    """An older job may have read each of two sets that differ only in their sizes. Neither may take the other's."""
-    counts = collections.Counter(key.identity for key in made)
-    return dict.fromkeys([key for key in made if is_older_job and counts[key.identity] > 1], 0) | dict(read)
-
-
-def _offer(needed: dict[Key, int], made: set[Key]) -> list[New]:
-    """All sets without an order, if they fit. Members that have read different ones then still offer equal lists."""
-    passes = dict.fromkeys(made, ONLY_MADE) | needed
-    return sorted(map(New._make, (passes if len(passes) <= MOST_NEW else needed).items()))[:MOST_NEW]
-
-
-def _may_be_confused(sizes: Sizes, own: DataOrder, alike: list[DataOrder], made: set[Sizes]) -> bool:
-    """Whether a set with these sizes may belong to another of the orders than `own`, which it has taken.
-
-    An order that is neither in use nor finished may be that of a set which is only evaluated.
-    """
-    jobs = {order.stages[-1].sizes for order in alike}
-    trained = {order.stages[-1].sizes for order in alike if order.is_in_use or order.is_finished}
-    new, gone = made - jobs, jobs - made
-    if not (own.is_in_use or own.is_finished):
-        return bool(gone & trained or (new and gone))
-    if sizes in jobs:
-        return bool(new and gone & trained)
-    is_the_only_change = len(new) == 1 and gone == trained == {own.stages[-1].sizes}
-    return bool(gone) and not is_the_only_change
-
-
-def _goes_on_where_it_stopped(order: DataOrder, row: Any) -> bool:
-    return order.is_finished and bool(row["begins_a_pass"] or order.read_up_to(int(row["end_in_a_step"])).is_finished)
-
-
-def _refuse(message: str) -> NoReturn:
-    _native.note_wrong_arguments()
-    raise StateMismatch(message)
-
-
-def _described(data: Key | DataOrder) -> str:
-    beginning = f", begins_at={data.begins_at}" if data.begins_at >= 0 else ""
-    return f"the data set {data.identity & 0xFFFFFFFF:08x} ({data.size} items{beginning})"
-
-
-def _in_full(key: Key) -> str:
-    return f"{_described(key)} with global_batch={key.global_batch} and micro_batch={key.micro_batch}"
-
-
-def _other_data(key: Key, jobs: DataOrder, position: int) -> str:
-    return (
-        f"this worker reads {_described(key)}, but the job has trained on {_described(jobs)}. Their shards, seeds or "
-        f"windows differ, {_HARM}\n"
-        "hint: give every worker and every run the same data, and sort any list of files. To change the data on "
-        f"purpose, pass begins_at={position} to the new data set, in this run and all later ones. It then begins a "
-        "pass with this step, and takes the job's positions. If the program uses both, make both before its loop. If "
-        "the new one is only for evaluation, read it between two steps"
-    )
-
-
-def _check_is_read_as_ever(key: Key, row: Any, position: int) -> None:
-    """A state of 0.2.0 doesn't say how its data were read, and two ways of reading gave other items then."""
-    if shards := row["shards_before_joining"]:
-        _refuse(
-            f"this stream's {shards} short shards would be joined, but the job began under 0.2.0, which did not join "
-            f"them, {_HARM}\nhint: pass shards={shards} to from_huggingface to keep the job's items. For a stream that "
-            "the job has not read yet, pass a smaller number"
-        )
-    if row["has_numpy_positions"] and key.begins_at < position:
-        _refuse(
-            "this program gives NumPy integers to a data set with a window. The job began under 0.2.0, where those "
-            f"had another order, {_HARM}\nhint: pass begins_at={position} to the data set, in this run and all later "
-            "ones. It then begins a pass with this step"
+        data = statement and statement.data_at(end)
+        refuse(
+            f"this worker reads {described(data) if data else 'no instep.data'}, and another reads the data set or mix "
+            f"of another program, or other batch sizes, {HARM}\n{SAME_EVERYWHERE}. Sort any list of files\n{refusal}"
         )

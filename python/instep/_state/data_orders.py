@@ -8,9 +8,6 @@ import json
 from dataclasses import dataclass
 from typing import Any, NamedTuple
 
-_MOST_ORDERS = 256
-"""A program may make a data set for each epoch. The oldest that are no longer in use are forgotten."""
-
 
 class Sizes(NamedTuple):
     global_batch: int
@@ -18,7 +15,28 @@ class Sizes(NamedTuple):
 
 
 MIX_SIZES = Sizes(0, 0)
-"""They mark the key and the order of a mix's stage."""
+"""They mark the order that 0.3.0 saved for a stage of a mix. Its `passes` are the position up to which it dealt."""
+
+
+class Source(NamedTuple):
+    """A data set as the program has described it."""
+
+    identity: int
+    """A digest of all that decides its order, except the batch sizes."""
+    size: int
+    begins_at: int
+    """-1 if the program has not said."""
+    global_batch: int
+    micro_batch: int
+
+    @property
+    def sizes(self) -> Sizes:
+        return Sizes(self.global_batch, self.micro_batch)
+
+    @property
+    def origin(self) -> int:
+        """The own position of its first item."""
+        return self.begins_at + offset_of_passes(self.begins_at, self.size) if self.begins_at > 0 else 0
 
 
 class Stage(NamedTuple):
@@ -30,14 +48,13 @@ class DataOrder(NamedTuple):
     identity: int
     size: int
     begins_at: int
-    """These three are those of the data set's `Key`."""
+    """These three are those of the data set's `Source`."""
     passes: int
     """One more than the last pass that has been begun."""
     stages: tuple[Stage, ...]
     is_in_use: bool = True
-    """Whether the job has not gone on to other data since it was last read."""
     is_finished: bool = False
-    """Whether the last step that read it has left less than one batch of a pass."""
+    """Only the steps of 0.3.0 set these two: whether the job had not gone on to other data, and was at a pass's end."""
 
     @property
     def is_of_a_mix(self) -> bool:
@@ -45,13 +62,6 @@ class DataOrder(NamedTuple):
 
     def stages_with(self, sizes: Sizes) -> tuple[Stage, ...]:
         return self.stages if sizes == self.stages[-1].sizes else (*self.stages, Stage(self.passes, sizes))
-
-    def read_up_to(self, end: int) -> "DataOrder":
-        """After a step that has read no position from `end` on."""
-        is_finished = -end % self.size < self.stages[-1].sizes.global_batch
-        return self._replace(
-            is_in_use=self.is_in_use or not (is_finished and self.is_finished), is_finished=is_finished
-        )
 
 
 @dataclass(frozen=True)
@@ -63,24 +73,9 @@ class DataOrders:
         return json.dumps(self.all, separators=(",", ":"))
 
     @staticmethod
-    def from_json(text: str) -> "DataOrders":
-        return DataOrders.from_lists(json.loads(text))
-
-    @staticmethod
     def from_lists(rows: list[Any]) -> "DataOrders":
         orders = map(DataOrder._make, rows)
         return DataOrders(tuple(each._replace(stages=_stages(each.stages)) for each in orders))
-
-    @staticmethod
-    def of(orders: list[DataOrder]) -> "DataOrders":
-        """A mix goes on in all of its sets, however seldom it reads them, so its job forgets nothing."""
-        surplus = 0 if any(each.is_of_a_mix for each in orders) else max(0, len(orders) - _MOST_ORDERS)
-        unused = [each for each in orders if not each.is_in_use][:surplus]
-        return DataOrders(tuple(each for each in orders if each not in unused))
-
-    @functools.cached_property
-    def indexes(self) -> dict[DataOrder, int]:
-        return {order: index for index, order in enumerate(self.all)}
 
     @functools.cached_property
     def by_identity(self) -> dict[int, list[DataOrder]]:

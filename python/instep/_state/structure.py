@@ -4,7 +4,7 @@ import contextlib
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from .data_orders import DataOrders
+from .data_plan import Plan
 from .format_4.constants import Constants
 from .format_4.ties import Format4Ties
 from .origins import Origins
@@ -39,7 +39,7 @@ class Structure:
         self._ties: Ties | Format4Ties = Ties.at_join(places(current()), is_loaded_in_place=is_loaded_in_place)
         self._constants: Constants | None = None
         self.began_earlier = False
-        self.data = DataOrders()
+        self.data = Plan()
 
     @property
     def is_format_4(self) -> bool:
@@ -48,7 +48,7 @@ class Structure:
     @property
     def is_as_released(self) -> bool:
         """Whether a state that is no container has no further keys, as under 0.2.0."""
-        return self.began_earlier and not self.data.all
+        return self.began_earlier and not self.data.orders.all
 
     def json(self, state: Any) -> str:
         """The further keys of the outermost node, each after a comma."""
@@ -59,7 +59,8 @@ class Structure:
             "ties": self._ties.json,
             "layout": None if self.is_format_4 else _EARLIER_LAYOUT if self.began_earlier else _LAYOUT,
             "boxed": int(isinstance(state, _Box)),
-            "data": self.data.json if self.data.all else None,
+            "data": self.data.orders.json if self.data.orders.all else None,
+            "plan": self.data.json if self.data.stage else None,
         }
         return "".join(f',"{key}":{value}' for key, value in keys.items() if value)
 
@@ -68,7 +69,7 @@ class Structure:
         self._constants = None
         root = tree if isinstance(tree, dict) else {}
         self.began_earlier = root.get("layout") != _LAYOUT
-        self.data = DataOrders.from_lists(root.get("data", []))
+        self.data = Plan.from_lists(root.get("data", []), root.get("plan"))
         self.origins.load(root.get("kept", []))
         self._ties = (Ties.parse if "layout" in root else Format4Ties.parse)(root.get("ties", {}))
 

@@ -11,6 +11,7 @@ from torch.utils.data import BatchSampler, DistributedSampler, RandomSampler, Se
 
 from .._errors import StateMismatch, unsupported
 from .._native import note_wrong_arguments
+from .._sampling.refusals import shuffled_mix
 from ..data import Mix, Shards
 from ..data._shards import InOrder
 from ..torch._sampling.turns import EpochOrder, SamplerArguments
@@ -49,6 +50,12 @@ class Epochs:
         """In an epoch. Under a batch sampler of the program's own, the last batch counts as whole."""
         self._draws = Draws(loader, batch_size, self._most, seed)
         self._shuffled = functools.lru_cache(2)(self._shuffle)
+        self._begins_passes = not isinstance(self._shards, Mix)
+        """Whether an epoch that is cut begins with a pass. A mix has none, and its weights count positions."""
+
+    def check_has_weights(self) -> None:
+        if isinstance(self._shards, Mix) and len(self._shards._schedule.spans) > 1 and not self._has_order_of_shards:
+            shuffled_mix()
 
     def index(self, epoch: int, place: int) -> int | None:
         """`None` in the padding after an epoch's last item."""
@@ -108,8 +115,8 @@ class Epochs:
             return None
         size = len(self._loader.dataset)
         if self._has_order_of_shards:
-            # An epoch that is cut to one pass or less begins with a pass.
-            length = max(size, min(self._long_epoch or size, self._most))
+            length = min(self._long_epoch or size, self._most)
+            length = max(size, length) if self._begins_passes else length
             return range(epoch * length, (epoch + 1) * length)[: self._most]
         return self._shuffled(epoch) if self._is_shuffle else range(size)[: self._most]
 
@@ -133,6 +140,10 @@ class Epochs:
         """
         shards = self._shards
         content = 0 if shards is None else digest_of([shards.content, shards.fingerprint], 8) & 0xFFFFFFFF or 1
+        if isinstance(shards, Mix) and self._has_order_of_shards and self._most < len(shards):
+            # A job of 0.3.0 goes on as it began.
+            self._begins_passes = jobs is not None and jobs.content == content
+            content = content if self._begins_passes else digest_of([content], 4) or 1
         first = self._stock_order(0)
         if first is None:
             first = self._draws.of(0).first[: self._most]

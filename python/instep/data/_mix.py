@@ -4,16 +4,15 @@ A *stage* is a run of positions with one list of weights. An item depends only o
 so a later run may change any stage that the job has not reached.
 """
 
-import bisect
-import hashlib
 import math
 import numbers
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from fractions import Fraction
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any
 
 from .._errors import UsageError, whole_number
-from .._sampling.board import ENDLESS, MixStage, MixStageEntry, board
+from .._sampling.board import Entry, board
+from .._sampling.schedules import Schedule, digest_of
 from ._shards import Shards
 
 if TYPE_CHECKING:
@@ -21,22 +20,6 @@ if TYPE_CHECKING:
     from ..torch._sampling.claims import Beginning
 
 Weights = Iterable[float]
-
-
-class _Stage(NamedTuple):
-    start: int
-    weights: tuple[int, ...]
-    drawn: tuple[int, ...]
-    """How many items each set has given to the earlier stages."""
-
-    def drawn_before(self, position: int) -> tuple[int, ...]:
-        """Each set takes its rounded share of what the earlier sets leave, so one more position adds to one count."""
-        counts, rest, total = [], position - self.start, sum(self.weights)
-        for weight, earlier in zip(self.weights, self.drawn, strict=True):
-            share = (2 * rest * weight + total) // (2 * total) if weight else 0
-            counts.append(earlier + share)
-            rest, total = rest - share, total - weight
-        return tuple(counts)
 
 
 def mix(sets: Sequence[Shards], weights: Weights | Mapping[int, Weights] | None = None) -> "Mix":
@@ -60,21 +43,16 @@ class Mix:
         self._sets = _checked(sets)
         if not isinstance(weights, Mapping):
             weights = {0: list(map(len, self._sets)) if weights is None else weights}
-        self._stages = _stages(weights, len(self._sets))
-        self._starts = [stage.start for stage in self._stages]
-        self._entries, identity = [], 0
-        for stage, end in zip(self._stages, [*self._starts[1:], ENDLESS], strict=True):
-            shares = [(at, self._sets[at].identity, weight) for at, weight in enumerate(stage.weights) if weight]
-            identity = _digest((identity, stage.start, shares), 7)
-            only_set = shares[0][1] if len(shares) == 1 and stage.start == 0 else 0
-            self._entries.append(MixStageEntry(MixStage(identity, stage.start, end, only_set)))
-        self.content = _digest(identity, 4) | 1
+        self._schedule = Schedule.of_mix([each._source for each in self._sets], _stages(weights, len(self._sets)))
+        self._entry = Entry(self._schedule)
+        self._entry.note_made()
+        self.content = digest_of(self._schedule.spans[-1].digest, 4) | 1
         """Stands for all sets and weights, also those of stages that the job has not reached."""
 
     @property
     def fingerprint(self) -> int:
         """Stands for the sets' orders."""
-        return _digest([each.fingerprint for each in self._sets], 4)
+        return digest_of([each.fingerprint for each in self._sets], 4)
 
     def __len__(self) -> int:
         return sum(map(len, self._sets))
@@ -84,25 +62,30 @@ class Mix:
 
     def source(self, position: int) -> tuple[int, int]:
         """Which of the sets has a position's item, and the item's position in that set."""
-        position = whole_number("a position", position)
-        stage = self._stages[bisect.bisect_right(self._starts, position) - 1]
-        before, after = stage.drawn_before(position), stage.drawn_before(position + 1)
-        return next((index, count) for index, count in enumerate(before) if after[index] > count)
+        index, own = self._own_position(whole_number("a position", position))
+        return index, own - self._sets[index]._source.origin + (self._sets[index].begins_at or 0)
+
+    def _own_position(self, position: int) -> tuple[int, int]:
+        span = self._schedule.at(position)
+        assert span
+        before, after = span.drawn_before(position), span.drawn_before(position + 1)
+        index = next(index for index, count in enumerate(before) if after[index] > count)
+        source = self._sets[index]._source
+        count = before[index] + self._schedule.shifts(board().plan())[index]
+        # A position from before the mix took over may have none in the set.
+        return index, source.origin + (count if count >= 0 else count % source.size)
 
     def __getitem__(self, position: int) -> Any:
-        index, own = self.source(position)
-        if self._entries[-1].is_first_read_in_a_step():
-            used = {order.identity for order in board().orders().all if order.passes}
-            has_used_sets = any(each.identity in used for each in self._sets)
-            for entry in self._entries:
-                entry.note_dealing(has_used_sets=has_used_sets)
-        return self._sets[index][own]
+        position = whole_number("a position", position)
+        self._entry.note_read(position)
+        index, own = self._own_position(position)
+        return self._sets[index]._item(own)
 
     def sampler(self, job: "Job", *, begins_at: "Beginning" = "next") -> "Sampler":
-        """For a `DataLoader` over this data set. `begins_at` only says where it takes over from another sampler."""
+        """For a `DataLoader` over this data set. `begins_at` only says where it follows a PyTorch `Sampler`."""
         from ._sampler import MixSampler
 
-        return MixSampler(job, begins_at)
+        return MixSampler(job, self, begins_at)
 
 
 def _checked(sets: Sequence[Shards]) -> list[Shards]:
@@ -115,21 +98,16 @@ def _checked(sets: Sequence[Shards]) -> list[Shards]:
                 f"set {index} of the mix is a {type(each).__name__}\n"
                 "hint: make it with from_tokens, from_parquet, from_huggingface or Shards of instep.data"
             )
-        if each.begins_at is not None:
-            raise UsageError(f"set {index} of the mix has begins_at\nhint: give it a weight of 0 until that position")
         if any(each is earlier for earlier in checked[:index]):
             raise UsageError(f"set {index} is in the mix twice, so its items would repeat\nhint: add its weights up")
     return checked
 
 
-def _stages(weights: Mapping[int, Weights], sets: int) -> list[_Stage]:
+def _stages(weights: Mapping[int, Weights], sets: int) -> dict[int, tuple[int, ...]]:
     by_start = {whole_number("a position of weights=", start): each for start, each in weights.items()}
     if 0 not in by_start:
         raise UsageError("weights= has none for position 0\nhint: keep the earlier ones, as in {0: [...], 80: [...]}")
-    stages = [_Stage(0, _whole_weights(by_start.pop(0), sets), (0,) * sets)]
-    for start, each in sorted(by_start.items()):
-        stages.append(_Stage(start, _whole_weights(each, sets), stages[-1].drawn_before(start)))
-    return stages
+    return {start: _whole_weights(by_start[start], sets) for start in sorted(by_start)}
 
 
 def _whole_weights(weights: Weights, sets: int) -> tuple[int, ...]:
@@ -144,7 +122,3 @@ def _whole_weights(weights: Weights, sets: int) -> tuple[int, ...]:
     whole = [int(it * scale) for it in exact]
     divisor = math.gcd(*whole)
     return tuple(it // divisor for it in whole)
-
-
-def _digest(value: object, size: int) -> int:
-    return int.from_bytes(hashlib.blake2b(repr(value).encode(), digest_size=size).digest(), "little")

@@ -17,8 +17,9 @@ import numpy as np
 
 from .._arrays.tensors import Array
 from .._errors import UsageError, whole_number
-from .._sampling.board import Entry, Key
-from .._state.data_orders import Sizes, offset_of_passes
+from .._sampling.board import Entry, Sampled
+from .._sampling.schedules import Schedule
+from .._state.data_orders import Sizes, Source
 from ._spares import NO_SPARE, spare_of
 
 if TYPE_CHECKING:
@@ -98,27 +99,22 @@ class Shards:
         self.begins_at = None if begins_at is None else whole_number("begins_at", begins_at)
         self.content = _content
         """Stands for which shard has which items, or is 0 if that is not known. It is compared like the order."""
-        self._fingerprints: dict[Sizes, int] = {}
-        self.identity = self._digest((self._seed, self._window, self.begins_at, self.content), 7)
-        """Stands for all that decides the order, except the batch sizes."""
-        key = Key(self.identity, self._size, -1 if self.begins_at is None else self.begins_at, *sizes)
-        self._entry = Entry(key, _shards_before_joining)
-        self._entry.note_made()
+        options = self._seed, self._window
+        identity = _digest(self._lengths, (*options, self.begins_at, self.content), 7)
+        self._source = Source(identity, self._size, -1 if self.begins_at is None else self.begins_at, *sizes)
+        self._schedule = Schedule.of_set(self._source)
+        beginning = () if self.begins_at is None else (self.begins_at,)
+        self._describe = functools.partial(_sampled, self._lengths, (*options, *beginning), self.content)
+        self._entry = Entry(self._schedule, self._describe)
+        self._entry.note_made(_shards_before_joining)
         self._readers: dict[int, dict[int, _Reader]] = {}
         """By process and lane. A forked process shares its parent's open files, and must not read or close them."""
         self._passes: dict[int, tuple[Array, Array]] = {}
 
-    def _digest(self, options: tuple[int | None, ...], size: int) -> int:
-        described = repr(options).encode() + self._lengths.tobytes()
-        return int.from_bytes(hashlib.blake2b(described, digest_size=size).digest(), "little")
-
     @property
     def fingerprint(self) -> int:
         """Stands for the order. It has the batch sizes with which the job first read these data."""
-        if (sizes := self._entry.stages()[0].sizes) not in self._fingerprints:
-            beginning = () if self.begins_at is None else (self.begins_at,)
-            self._fingerprints[sizes] = self._digest((*sizes, self._seed, self._window, *beginning), 4)
-        return self._fingerprints[sizes]
+        return self._describe(self._entry.stages()[0].sizes).fingerprint
 
     def __len__(self) -> int:
         return self._size
@@ -144,22 +140,23 @@ class Shards:
 
     def locate(self, position: int) -> tuple[int, int]:
         """The shard of a position's item, and its index there."""
-        return self._locate(*self._note_read(position))
+        return self._locate(own := self._own_position(position), self._sizes_at(own))
 
-    def _note_read(self, position: int) -> tuple[int, Sizes]:
-        """The position among this data set's own, and the sizes of its pass."""
-        own = whole_number("a position", position)
-        if self.begins_at is not None:
-            if own < self.begins_at:
-                raise UsageError(
-                    f"position {own} comes before this data set, which has begins_at={self.begins_at}\n"
-                    "hint: read the earlier positions from the data set that the job had before. Under an "
-                    "instep.torch.Sampler, give begins_at= and a new seed to that, and not to the data set"
-                )
-            own += offset_of_passes(self.begins_at, self._size)
-        lap = own // self._size
-        self._entry.note_read(own, is_numpy=self._window > 1 and isinstance(position, np.integer))
-        return own, next(stage.sizes for stage in reversed(self._entry.stages()) if stage.first_pass <= lap)
+    def _own_position(self, index: int) -> int:
+        """A sampler's index may exceed 64 bits, since it numbers a pass by the position at which that begins."""
+        position = index if type(index) is int and index >= 0 else whole_number("a position", index)
+        if position < (self.begins_at or 0):
+            raise UsageError(
+                f"position {position} comes before this data set, which has begins_at={self.begins_at}\n"
+                "hint: read the earlier positions from the data set that the job had before. Under an "
+                "instep.torch.Sampler, give begins_at= and a new seed to that, and not to the data set"
+            )
+        self._entry.note_read(position, is_numpy=self._window > 1 and isinstance(index, np.integer))
+        return position - (self.begins_at or 0) + self._source.origin
+
+    def _sizes_at(self, own: int) -> Sizes:
+        lap, stages = own // self._size, self._entry.stages()
+        return next((stage.sizes for stage in reversed(stages) if stage.first_pass <= lap), stages[0].sizes)
 
     def _locate(self, position: int, sizes: Sizes) -> tuple[int, int]:
         (step, run), lap = sizes, position // self._size
@@ -185,7 +182,11 @@ class Shards:
         return self._passes[lap]
 
     def __getitem__(self, position: int) -> Any:
-        position, sizes = self._note_read(position)
+        return self._item(self._own_position(position))
+
+    def _item(self, position: int) -> Any:
+        """That at one of the set's own positions."""
+        sizes = self._sizes_at(position)
         shard, index = self._locate(position, sizes)
         lane, start = position % sizes.global_batch // sizes.micro_batch, index - index % self._window
         readers = self._readers.setdefault(os.getpid(), {})
@@ -218,6 +219,15 @@ class Shards:
                 f"shard {reader.shard} has {'fewer' if is_short else 'more'} items than its length of {length}\n"
                 "hint: the data must not change during a job. For a new job, count the shards again"
             )
+
+
+def _digest(lengths: Array, options: tuple[int | None, ...], size: int) -> int:
+    described = repr(options).encode() + lengths.tobytes()
+    return int.from_bytes(hashlib.blake2b(described, digest_size=size).digest(), "little")
+
+
+def _sampled(lengths: Array, options: tuple[int | None, ...], content: int, sizes: Sizes) -> Sampled:
+    return Sampled(int(lengths.sum()), _digest(lengths, (*sizes, *options), 4), content)
 
 
 def _count(start: int, stop: int, step: int, columns: int) -> int:

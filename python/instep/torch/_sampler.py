@@ -65,13 +65,14 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
         size = whole_number("size", size, 1)
         self._shuffle = Shuffle(size, seed) if shuffle else None
         arguments = SamplerArguments(size, whole_number("seed", seed) if shuffle else 0, bool(shuffle))
-        self._join(job, Claim(lambda: arguments, begins_at, missed))
+        self._join(job, Claim(arguments, begins_at, missed))
 
     def _join(self, job: Job, claim: Claim, lowest_index: int = 0) -> None:
         self._job = job
         self._lowest_index = lowest_index
         self._claim = claim
         self._size = claim.arguments.size
+        self._data = job._job._replica.data
         job._training.sampling.note_made(self, claim)
         self._step: Step | None = None
         self._orders = Orders(lowest_index)
@@ -92,7 +93,7 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
 
     def _label(self, positions: list[int]) -> list[int]:
         """What decides a batch's items. Another sampler's turn changes the item at a position."""
-        return [*positions, *map(self._own_position, positions[-1:])]
+        return [*positions, *map(self._own_position, positions[-1:]), self._data.loads]
 
     def steps(self, loader: torch.utils.data.DataLoader[Any], until: int | None = None) -> Iterator[tuple[Step, Any]]:
         """Yields each of `job.steps(until)` with the batch of exactly its samples, or `None` if it has none."""
@@ -115,6 +116,12 @@ class Sampler(torch.utils.data.Sampler[list[int]]):
     def _begin_step(self, step: Step) -> None:
         self._step = step
         step._sampler = self._claim
+        self._state_data(step)
+
+    def _state_data(self, step: Step) -> None:
+        """It doesn't know whether its items come from `instep.data`."""
+        if any(self.index(position) != position for position in step.samples[-1:]):
+            self._data.note_shuffle()
 
     def _fetch(
         self, step: Step, loader: torch.utils.data.DataLoader[Any], batches: Iterator[Any] | None

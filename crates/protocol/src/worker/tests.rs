@@ -216,6 +216,7 @@ fn start(attempt: u64, step: u64) -> AttemptStart {
         members: Some(Arc::new(vec![(HostId::default(), vec![1, 2])])),
         samples: std::iter::once(0..2).collect(),
         total_samples: 4,
+        dealt: 0,
         after: Cursor::default(),
         duty: SHARE,
         has_veterans: false,

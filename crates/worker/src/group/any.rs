@@ -60,6 +60,7 @@ impl<R: Replica> AnyJob<R> {
         fn ended() -> Option<Ending>;
         fn state() -> &R;
         fn upcoming(k: usize) -> Vec<Samples>;
+        fn fresh_positions() -> Option<std::ops::Range<u64>>;
         fn position_at_evaluation() -> Option<JobPosition>;
     }
 

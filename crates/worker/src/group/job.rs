@@ -331,6 +331,10 @@ impl<R: Replica> GroupJob<R> {
         steps.iter().map(|samples| self.cut.dealt(samples, self.group.process())).collect()
     }
 
+    pub fn fresh_positions(&self) -> Option<std::ops::Range<u64>> {
+        self.standing.last_start.as_ref().map(AttemptStart::fresh_positions)
+    }
+
     fn own_step(&mut self) -> Result<&mut OwnStep, Error> {
         Ok(self.step.as_mut().filter(|_| self.standing.is_in_step).ok_or(worker::Error::NoAttempt)?)
     }

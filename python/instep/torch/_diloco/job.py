@@ -135,7 +135,6 @@ class LocalJob:
         self._frozen = frozen
         self._has_on_apply = options["on_apply"] is not None
         self._start_step = options["start_step"]
-        self._starts_at_zero = not options["start_cursor"]
         self._batch = (options["batch"] or options["global_batch"]) // local_steps
         self.local_steps = local_steps
         self._outer = job
@@ -162,7 +161,7 @@ class LocalJob:
         self._planned: list[_Planned] = []
         """All local steps of that step's first attempt."""
         self._sampler: Any = None
-        self._sampling.begin_local_steps(self.local_steps, self._batch, is_at_zero=number == 1 and self._starts_at_zero)
+        self._sampling.begin_local_steps(self.local_steps, self._batch)
         if self._outer._training.local_steps is not None:
             self._local.outer.unsaved_flags.clear()
         elif number > self._start_step + 1:

@@ -6,20 +6,26 @@ that used a sampler, so a resumed program is compared too. See journal/bugs/samp
 
 import json
 import weakref
+from collections.abc import Iterable
 from typing import Any
 
 import numpy as np
 
 from ..._errors import MismatchError, StateMismatch, UsageError, wrong_program
 from ..._native import note_wrong_arguments
-from ..._replica import Update
+from ..._replica import Replica, Update
+from ..._sampling.board import Sampled, sampled_as
+from ..._sampling.rule import early_sampler, unseen_sampler
+from ..._sampling.schedules import Turn
+from ..._sampling.watch import ReleasedPlace
 from ..._step import Step
 from .claims import Claim
-from .turns import EpochOrder, Place, Places, SamplerArguments, Stated, Turns
+from .turns import OF_INSTEP_DATA, EpochOrder, Place, Places, SamplerArguments, Stated, Turns
 
 _ARGUMENTS = "torch/sampler"
 _TURNS = "torch/turns"
 """The end of the step's positions, and which samplers have yielded it. Steps of 0.2.0 lack it."""
+_FIRST = "torch/first position"
 _CONTENTS = "torch/sampler's data"
 _STATED = "torch/sampler's beginnings"
 _EPOCH = "torch/sampler's epoch"
@@ -56,20 +62,50 @@ class Sampling:
         self._of_first_local_step: set[SamplerArguments] = set()
         self._asked: set[SamplerArguments] = set()
         """Those that have named an item of the present step."""
-        self.checkpoints_step = 0
-        """The program's `start_step`, unless it has begun the data anew."""
+        self._checkpoints_step = 0
+        self._first_data: int | None = None
+        """That of the first local step's sampler."""
+        self._dealt = 0
+        self._replica: Replica
         self._is_first_step = self._adopts = False
 
-    def begin_step(self, number: int, *, has_trained: bool, adopts: bool) -> None:
+    def join(self, replica: Replica, *, checkpoints_step: int) -> None:
+        """`checkpoints_step` is the program's `start_step`, unless it has begun the data anew."""
+        self._replica, self._checkpoints_step = replica, checkpoints_step
+        replica.data.released_place = self._released_place
+
+    def begin_step(self, step: Step, *, has_trained: bool, adopts: bool) -> None:
         """A job that exists ignores `start_step`, even if that is the number of its last step."""
-        self._is_first_step = not (has_trained or self.of_job) and 0 < self.checkpoints_step == number - 1
+        self._is_first_step = not (has_trained or self.of_job) and 0 < self._checkpoints_step == step.number - 1
         self._adopts = adopts
+        self._dealt = self._turns.first = 0 if self._counts_from_zero else step._job.fresh_positions()[0]
         self._settle()
 
+    @property
+    def _counts_from_zero(self) -> bool:
+        """The samplers of 0.2.0 did, and it saved no places."""
+        return self._replica.began_earlier and not self._places.end
+
+    def turn_of(self, claim: Claim) -> Turn:
+        """What the sampler of a data set tells the job's plan."""
+        begins_at, missed = claim.stated or (0 if self._counts_from_zero else None, 0)
+        return Turn(begins_at, missed, (self._needs_beginnings or self._is_first_step) and not claim.has_beginning)
+
+    def _released_place(self, data: Sampled) -> ReleasedPlace | None:
+        place = self._places.last(_arguments_of(data))
+        return place and ReleasedPlace(place.own_position(place.end, data.size), self._places.end)
+
+    def released_position(self, data: Sampled, position: int) -> int | None:
+        """A set's own position in a turn that its sampler has had under an earlier release."""
+        arguments = _arguments_of(data)
+        return self._places.last(arguments) and self._places.at(arguments, position).own_position(position, data.size)
+
     def _settle(self) -> None:
+        """Earlier releases knew a data set's sampler by arguments that depend on the job's state."""
         for claim in self._unsettled:
-            claim.settle()
             self._made.add(claim.arguments)
+            if claim.data and any(each != claim.arguments for each in self.of_job):
+                self._made.update(map(_arguments_of, sampled_as(claim.data, self._replica.data.plan).values()))
         self._unsettled.clear()
 
     def _in_use(self, yielder: Claim | None) -> dict[SamplerArguments, Claim]:
@@ -77,15 +113,18 @@ class Sampling:
         claims = {each.arguments: each for each in (*(claim for _, claim in self._group), *filter(None, [yielder]))}
         return dict(sorted(claims.items()))
 
-    def begin_local_steps(self, count: int, batch: int, *, is_at_zero: bool) -> None:
-        self._turns = Turns(count, batch if is_at_zero or self._places.end else 0)
+    def begin_local_steps(self, count: int, batch: int) -> None:
+        self._turns = Turns(count, 0 if self._counts_from_zero else batch, first=self._dealt)
         self._asked.clear()
 
     def check_local_step(self, yielder: Claim | None) -> None:
         """Each worker cuts its own share into local steps, so those before a change would have scattered positions."""
+        data = yielder.data.row.identity if yielder and yielder.data else None
         if not self._turns.yielders:
-            self._of_first_local_step = set(self._in_use(yielder))
-        is_other_yielder = yielder is not None and self._turns.yielders[:1] not in ([], [yielder.arguments])
+            self._of_first_local_step, self._first_data = set(self._in_use(yielder)), data
+        is_other_yielder = yielder is not None and (
+            self._turns.yielders[:1] not in ([], [yielder.arguments]) or data != self._first_data
+        )
         if is_other_yielder or self._asked - self._of_first_local_step:
             raise wrong_program(
                 f"the loop has changed its sampler inside one of the job's steps, {_HARM}\n"
@@ -130,7 +169,7 @@ class Sampling:
         if in_use:
             self._check_is_the_jobs(in_use, step)
             self._check_beginnings(in_use, yielder, step)
-            step._data.has_new_sampler = bool(self._places.end) and not all(map(self._places.has, in_use))
+            step._data.has_new_shuffle = bool(self.of_job) and not set(in_use) <= set(self.of_job)
         if self._is_first_step:
             step.submit(_FROM_A_CHECKPOINT, np.empty(0, np.int64), "max")
         if not in_use:
@@ -138,11 +177,14 @@ class Sampling:
         step.submit(_ARGUMENTS, np.array(_to_numbers(list(in_use)), np.int64), "max")
         if any(contents := [each.content for each in in_use]):
             step.submit(_CONTENTS, np.array(contents, np.int64), "max")
-        if any(claim.stated for claim in in_use.values()):
-            step.submit(_STATED, np.array([claim.stated or _NOT_STATED for claim in in_use.values()], np.int64), "max")
-        for arguments, claim in in_use.items():
-            stated = " with begins_at={}, missed={}".format(*claim.stated) if claim.stated else ""
+        beginnings = {arguments: None if claim.data else claim.stated for arguments, claim in in_use.items()}
+        if any(beginnings.values()):
+            step.submit(_STATED, np.array([each or _NOT_STATED for each in beginnings.values()], np.int64), "max")
+        for arguments, beginning in beginnings.items():
+            stated = " with begins_at={}, missed={}".format(*beginning) if beginning else ""
             step.submit(f"torch/{arguments}{stated}", np.empty(0, np.int64), "max")
+        if self._dealt > self._places.end:
+            step.submit(_FIRST, np.array([self._dealt], np.int64), "max")
         if yielder and yielder.order:
             self._submit_order(step, yielder.order)
         turns = self._turns if self._turns.count > 1 else Turns()
@@ -166,37 +208,31 @@ class Sampling:
         lacking = [each for each in self.of_job if not any(map(each.may_be, self._made))]
         others = [claim for arguments, claim in in_use.items() if not any(map(arguments.may_be, self.of_job))]
         is_meant = others and all(
-            claim.stated and claim.stated.first >= self._places.end and not self._places.has(claim.arguments)
+            claim.stated
+            and claim.stated.first >= self._places.end
+            and (claim.data or not self._places.has(claim.arguments))
             for claim in others
         )
         if lacking and not is_meant:
             note_wrong_arguments()
-            position = self._places.end or min(step.samples, default=0)
+            position = step._job.fresh_positions()[0]
             remedy = others[0].remedy.format(position=position) if others else _LEAVE_OUT.format(lacking[0].call())
             raise StateMismatch(
-                f"this worker has {' and '.join(map(str, in_use))}, but the job has trained with "
-                f"{' and '.join(map(str, lacking))}, {_HARM}\n{_HINT}. {remedy}"
+                f"this worker has {_named(in_use)}, but the job has trained with {_named(lacking)}, {_HARM}\n"
+                f"{_HINT}. {remedy}"
             )
 
     def _check_beginnings(self, in_use: dict[SamplerArguments, Claim], yielder: Claim | None, step: Step) -> None:
         for arguments, claim in in_use.items():
-            if self._places.has(arguments):
+            if claim.data or self._places.has(arguments):
                 continue
             if (self._needs_beginnings or self._is_first_step) and not claim.has_beginning:
                 note_wrong_arguments()
-                raise UsageError(
-                    f"the job began with start_step, so it has not seen where {arguments} stands in its pass\n"
-                    "hint: give every sampler begins_at=, the position at which its first pass began. That is 0 for a "
-                    'program\'s first sampler, and "next" for one that has had no step yet. If others have had turns '
-                    "since, give the number of their samples as missed="
-                )
+                raise UsageError(unseen_sampler(arguments))
             reached = max(self._places.end, min(step.samples, default=0))
             if claim is yielder and claim.stated and step.samples and sum(claim.stated) > reached:
                 note_wrong_arguments()
-                raise UsageError(
-                    f"{arguments} is to go on at position {sum(claim.stated)}, but it has a step at {reached}, "
-                    f"{_HARM}\nhint: correct its begins_at=, or go on with the job's sampler until then"
-                )
+                raise UsageError(early_sampler(arguments, sum(claim.stated), reached))
 
     def apply(self, update: Update) -> None:
         self._needs_beginnings |= _FROM_A_CHECKPOINT in update
@@ -211,7 +247,9 @@ class Sampling:
         if _TURNS in update:
             rows = update[_STATED].tolist() if _STATED in update else [_NOT_STATED] * len(in_use)
             stated = {each: Stated(*row) if row[0] >= 0 else None for each, row in zip(in_use, rows, strict=True)}
-            self._places.apply(*Turns.from_array(update[_TURNS]), stated, self.of_job)
+            turns, end = Turns.from_array(update[_TURNS])
+            turns.first = update[_FIRST].item() if _FIRST in update else 0
+            self._places.apply(turns, end, stated, self.of_job)
         self._turns = Turns(self._turns.count)
         self.of_job = in_use
 
@@ -235,6 +273,14 @@ class Sampling:
         self._places = Places(end, rows, state.get("past_turns", ()))
         self.order = EpochOrder(*state["sampler_epoch"]) if "sampler_epoch" in state else None
         self._needs_beginnings = state.get("samplers_need_beginnings", False)
+
+
+def _named(samplers: Iterable[SamplerArguments]) -> str:
+    return " and ".join("a sampler of instep.data" if each == OF_INSTEP_DATA else str(each) for each in samplers)
+
+
+def _arguments_of(data: Sampled) -> SamplerArguments:
+    return SamplerArguments(data.size, data.fingerprint, True, data.content)
 
 
 def _to_numbers(samplers: list[SamplerArguments]) -> list[int]:

@@ -1,9 +1,9 @@
 """What the program has said about one of its samplers."""
 
-from collections.abc import Callable
 from typing import Literal
 
 from ..._errors import UsageError, whole_number
+from ..._sampling.schedules import Schedule
 from .turns import EpochOrder, SamplerArguments, Stated
 
 Beginning = int | Literal["next"] | None
@@ -12,12 +12,18 @@ _REMEDY = "To change them on purpose, pass begins_at={position} to the new sampl
 
 
 class Claim:
-    """The arguments of a data set's sampler depend on the job's state, which a worker has only from its first step."""
+    """A sampler of `instep.data` has `data`. The job's plan keeps its place, so all of those have equal arguments."""
 
     def __init__(
-        self, describe: Callable[[], SamplerArguments], begins_at: Beginning, missed: int, remedy: str = _REMEDY
+        self,
+        arguments: SamplerArguments,
+        begins_at: Beginning,
+        missed: int,
+        remedy: str = _REMEDY,
+        data: Schedule | None = None,
     ) -> None:
-        self._describe = describe
+        self.arguments = arguments
+        self.data = data
         self.has_beginning = begins_at is not None
         self.stated: Stated | None = None
         self.order: EpochOrder | None = None
@@ -27,12 +33,3 @@ class Claim:
             self.stated = Stated(whole_number("begins_at", begins_at), whole_number("missed", missed))
         elif missed:
             raise UsageError("missed= counts positions since begins_at=\nhint: give that position too")
-
-    @property
-    def arguments(self) -> SamplerArguments:
-        return self._describe()
-
-    def settle(self) -> None:
-        """From now on it doesn't keep the data alive."""
-        arguments = self.arguments
-        self._describe = lambda: arguments

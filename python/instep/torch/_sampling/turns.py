@@ -12,7 +12,7 @@ import numpy as np
 
 from ..._arrays.tensors import Array
 from ..._state.data_orders import offset_of_passes
-from .past_turns import PastTurns
+from ..._state.past_turns import PastTurns
 
 _MOST_PLACES = 256
 """A program may make a sampler for each epoch. One that is forgotten begins a new pass if it returns."""
@@ -43,6 +43,8 @@ class EpochOrder(NamedTuple):
 
 
 _NOBODY = SamplerArguments(0, 0, False)
+OF_INSTEP_DATA = SamplerArguments(1, int.from_bytes(b"mix", "little"), True)
+"""Stands for every sampler of `instep.data`, so that the others wait while one of those has its turn."""
 
 
 @dataclass
@@ -55,6 +57,8 @@ class Turns:
     yielders: list[SamplerArguments] = field(default_factory=list)
     group_began: int = 0
     """How many local steps came before the newest group of samplers."""
+    first: int = 0
+    """The first position that no earlier step has dealt. The steps of 0.3.0 lack it."""
 
     def note(self, yielder: SamplerArguments | None) -> None:
         """A survivor's further local steps are left out, since other members may not have them."""
@@ -112,7 +116,12 @@ class Places:
     def at(self, sampler: SamplerArguments, position: int) -> Place:
         """Its place in the last of its turns that began at or before the position."""
         place = self._places.get(sampler)
-        return place if place and place.start <= position else Place(*self.past.find(str(sampler), position))
+        return place if place and place.start <= position else Place(*self.past.find(str(sampler), position) or ())
+
+    def last(self, sampler: SamplerArguments) -> Place | None:
+        """Its place at the end of its last turn, unless its first step would begin it anew."""
+        place = next((place for each, place in self._places.items() if each.may_be(sampler)), None)
+        return place if place and (place.has_yielded or not self._has_any_yielded()) else None
 
     def has(self, sampler: SamplerArguments) -> bool:
         return sampler in self._places
@@ -121,14 +130,14 @@ class Places:
         self, sampler: SamplerArguments, turns: Turns, stated: Stated | None, *, is_yielding: bool, was_in_use: bool
     ) -> Place:
         """Its place in the next step, if that step counts for it."""
-        place = self._places.get(sampler)
+        place, begin = self._places.get(sampler), max(self.end, turns.first)
         if place is None or (is_yielding and not place.has_yielded and self._has_any_yielded()):
             before = [*turns.yielders, sampler].index(sampler) if is_yielding else turns.group_began
-            first, missed = stated or (self.end + before * turns.stride, 0)
+            first, missed = stated or (begin + before * turns.stride, 0)
             # Without a shuffle, any run of `size` positions is a pass.
-            return Place(first if sampler.shuffle else 0, missed, self.end, self.end, is_yielding)
-        if place.end < self.end and (is_yielding or not was_in_use):
-            place = place._replace(missed=place.missed + self.end - place.end, start=self.end, end=self.end)
+            return Place(first if sampler.shuffle else 0, missed, self.end, begin, is_yielding)
+        if place.end < begin and (is_yielding or not was_in_use):
+            place = place._replace(missed=place.missed + begin - place.end, start=begin, end=begin)
         return place._replace(has_yielded=True) if is_yielding and not place.has_yielded else place
 
     def _has_any_yielded(self) -> bool:

@@ -185,7 +185,7 @@ class Training(Trained):
                 return False
         self.buffers.reset()
         self.freezing.begin_step(step.number)
-        self.sampling.begin_step(step.number, has_trained=self.has_trained(), adopts=self.state.adopts_in(step))
+        self.sampling.begin_step(step, has_trained=self.has_trained(), adopts=self.state.adopts_in(step))
         self.checks.begin_step(step.number)
         return True
 

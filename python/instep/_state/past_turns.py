@@ -4,7 +4,7 @@ import hashlib
 
 import numpy as np
 
-from ..._arrays.tensors import Array
+from .._arrays.tensors import Array
 
 _SAMPLER, _FIRST, _MISSED, _START, _MORE, _MISSED_STRIDE, _START_STRIDE = _COLUMNS = range(7)
 
@@ -26,11 +26,11 @@ class PastTurns:
                 return
         self.rows = np.vstack([self.rows, [key, first, missed, start, 0, 0, 0]])
 
-    def find(self, sampler: str, position: int) -> tuple[int, int, int]:
-        """`first`, `missed` and `start` of its last turn that began at or before the position, or else zeros."""
+    def find(self, sampler: str, position: int) -> tuple[int, int, int] | None:
+        """`first`, `missed` and `start` of its last turn that began at or before the position."""
         rows = self.rows[(self.rows[:, _SAMPLER] == _key(sampler)) & (self.rows[:, _START] <= position)]
         if not len(rows):
-            return 0, 0, 0
+            return None
         _, first, missed, start, more, missed_stride, start_stride = rows[-1].tolist()
         turn = min(more, (position - start) // max(start_stride, 1))
         return first, missed + turn * missed_stride, start + turn * start_stride

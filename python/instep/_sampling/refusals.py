@@ -1,0 +1,108 @@
+"""The errors for data that are not the job's, each with the way to go on."""
+
+from typing import NoReturn
+
+from .. import _native
+from .._errors import Error, StateMismatch, UsageError
+from .._state.data_orders import DataOrder, Source
+from .._state.data_plan import Plan
+from .schedules import Schedule, Span
+
+HARM = "so some items would be trained twice and others never"
+SAME_EVERYWHERE = "hint: give every worker the same data and options, and don't add a rank to the seed"
+_KEEP_THE_MIX = (
+    "hint: keep the job's sets in their places, and its weights under their positions. Add new sets at the end, with a "
+    "weight of 0 so far, and new weights under position {position} or later, as in weights={{0: [3, 1, 0], {position}: "
+    "[1, 1, 1]}}. If the job has read only the first set so far, begin with {{0: [1, 0]}}"
+)
+
+
+def refuse(message: str, kind: type[Error] = StateMismatch) -> NoReturn:
+    _native.note_wrong_arguments()
+    raise kind(message)
+
+
+def described(data: Source | DataOrder | Schedule) -> str:
+    if isinstance(data, Schedule):
+        sets = list(data.sources.values())
+        return f"a mix of {len(sets)} sets, the first being {described(sets[0])}" if data.is_mix else described(sets[0])
+    beginning = f", begins_at={data.begins_at}" if data.begins_at >= 0 else ""
+    return f"the data set {data.identity & 0xFFFFFFFF:08x} ({data.size} items{beginning})"
+
+
+def _jobs(plan: Plan, key: int) -> str:
+    orders = plan.orders.by_identity.get(key, [])
+    return described(orders[0]) if orders and not orders[0].is_of_a_mix else "a mix"
+
+
+def other_data(plan: Plan, span: Span, position: int) -> NoReturn:
+    assert plan.stage
+    if span.digest:
+        refuse(
+            f"this worker's mix has other sets or weights before position {position} than the job, which has trained "
+            f"on {_jobs(plan, plan.stage.key)}, {HARM}\n{_KEEP_THE_MIX.format(position=position)}"
+        )
+    ((name, source),) = span.sources.items()
+    if _jobs(plan, plan.stage.key) == "a mix" and name.identity in plan.orders.by_identity:
+        refuse(
+            f"the job reads its data through a mix, and this worker reads one of its sets alone, {HARM}\n"
+            f"hint: keep the mix. To go on with one set, give the others a weight of 0 from position {position} on"
+        )
+    refuse(
+        f"this worker reads {described(source)}, but the job has trained on {_jobs(plan, plan.stage.key)}. Their "
+        f"shards, seeds or windows differ, {HARM}\n"
+        "hint: give every worker and every run the same data, and sort any list of files. To change the data on "
+        f"purpose, pass begins_at={position} to the new data set, in this run and all later ones. It then begins a "
+        "pass with this step, and takes the job's positions. If the program goes from one to the other by itself, as "
+        "with a set for each file, make them all before its loop, and begin each step with step.use(*sets)"
+    )
+
+
+def lacks_further_data(plan: Plan, key: int) -> NoReturn:
+    refuse(
+        f"the job's steps also read {_jobs(plan, key)}, which this worker has not made, {HARM}\n"
+        "hint: give every worker and every run the same data. To leave those out on purpose, make them all the same, "
+        "and leave them out of step.use()"
+    )
+
+
+def in_mid_pass(source: Source, position: int, *, is_known: bool) -> NoReturn:
+    if is_known:
+        refuse(
+            f"the job stands elsewhere in {described(source)} than at position {position}, {HARM}\n"
+            "hint: read it through data.sampler(job) or as mix([data]), which go on where it stopped, and call "
+            "step.use(data) before a step reads a mix"
+        )
+    refuse(
+        f"the job would begin {described(source)} at position {position}, in the middle of a pass, {HARM}\n"
+        f"hint: pass begins_at={position} to the new data set, in this run and all later ones"
+    )
+
+
+def place_is_unknown(source: Source, position: int) -> NoReturn:
+    refuse(
+        f"the program has read {described(source)} at positions of its own, so a mix can't go on where that stopped\n"
+        f"hint: pass begins_at={position} to that set and to any new one with a weight at that position, in this run "
+        "and all later ones, and call step.use(data) before a step reads the mix. Each then begins a pass"
+    )
+
+
+def not_stated(data: Schedule | None) -> NoReturn:
+    refuse(
+        f"this step reads {described(data) if data else 'a mix that only a child process has made'}, and the loop has "
+        "not said whether the job trains on it\n"
+        "hint: begin each step with step.use(data), for the data set or mix that has the job's positions. Name any "
+        "others that the loop trains on too, as in step.use(first, second), alike on every worker. Leave out those "
+        "that are only evaluated. Under a trainer, keep the data sets as attributes of the one that it is given",
+        UsageError,
+    )
+
+
+def shuffled_mix() -> NoReturn:
+    refuse(
+        "the weights of this mix change at some position, but it is read at other positions than the job's, so the "
+        "steps would not have its weights\n"
+        "hint: read it at step.samples, or through data.sampler(job). Give a trainer the mix itself, with no sampler "
+        "that picks its items, and change the items in the collate function",
+        UsageError,
+    )
