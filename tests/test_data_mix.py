@@ -82,7 +82,6 @@ def test_a_copy_in_another_process_has_the_same_items(tmp_path):
         (lambda a, b: mix(a), "a list of data sets"),
         (lambda a, b: mix([a, [1, 2]]), "set 1 of the mix is a list"),
         (lambda a, b: mix([a, a]), "twice"),
-        (lambda a, b: mix([a, Shards([1], read, begins_at=4)]), "has begins_at"),
         (lambda a, b: mix([a, b], [1]), "has 2 sets"),
         (lambda a, b: mix([a, b], 1), "has 2 sets"),
         (lambda a, b: mix([a, b], [0, 0]), "not all 0"),
@@ -199,11 +198,13 @@ def test_a_job_does_not_go_from_a_mix_to_one_of_its_sets_alone(cluster):
     assert len(set(trained(cluster))) == 36
 
 
-def with_a_second_mix(until, order):
+def with_a_second_mix(until, order, states=True):
     """A held-out set's loader reads ahead, and so in a step too."""
     data, second = mixed([(0, [1, 0])]), mixed([(0, [1, 1])], order)
     with instep.join({}, id, global_batch=4) as job:
         for step in job.steps(until):
+            if states:
+                step.use(data)
             items = [(position, data[position]) for position in step.samples]
             if step.number % 3 == 0:
                 second[0]
@@ -212,10 +213,10 @@ def with_a_second_mix(until, order):
 
 
 def test_a_step_may_read_a_second_mix_of_other_sets_from_its_start(cluster):
-    with pytest.raises(instep.StateMismatch):
-        run(cluster, with_a_second_mix, until=4, order=[0, 2])
-    for until in 4, 7:
-        run(cluster, with_a_second_mix, until=until, order=[1, 2])
+    with pytest.raises(instep.UsageError, match=re.escape("step.use(data)")):
+        run(cluster, with_a_second_mix, until=4, order=[0, 2], states=False)
+    for until, order in (4, [1, 2]), (6, [0, 2]), (7, [1, 2]):
+        run(cluster, with_a_second_mix, until=until, order=order)
     assert len(set(trained(cluster))) == 28
 
 
