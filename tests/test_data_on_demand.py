@@ -1,4 +1,4 @@
-"""A program may make an `instep.data` set when it gets there, so a restarted one has not made the earlier sets."""
+"""A program with an `instep.data` set for each file or epoch states them all, or is told to."""
 
 import functools
 
@@ -22,7 +22,7 @@ def shards(batch, seed):
     return Shards([SIZE], lambda _, start: range(start, SIZE), global_batch=batch, micro_batch=2, window=3, seed=seed)
 
 
-def train(until, batch=10, kind="file", ahead=0, evaluated=(), first_seed=0):
+def train(until, batch=10, kind="file", ahead=0, evaluated=(), first_seed=0, states=True):
     """The batch doesn't divide a set, so some steps read two."""
     held_out, made = shards(2, 99), functools.cache(lambda number: shards(batch, first_seed + number))
 
@@ -31,6 +31,8 @@ def train(until, batch=10, kind="file", ahead=0, evaluated=(), first_seed=0):
 
     with instep.join({}, id, global_batch=batch) as job:
         for step in job.steps(until):
+            if states:
+                step.use(*map(made, range(12)))
             items = list(map(item, step.samples))
             for samples in job.upcoming(ahead):
                 list(map(item, samples))
@@ -46,7 +48,9 @@ def check_passes(cluster, count):
 
 @pytest.mark.parametrize("kind", ["file", "epoch"])
 @pytest.mark.parametrize("ahead", [0, 1])
-def test_a_resumed_program_need_not_make_the_sets_that_the_job_has_finished(cluster, kind, ahead):
+def test_a_program_that_goes_from_set_to_set_is_told_to_state_them_and_then_resumes_anywhere(cluster, kind, ahead):
+    with pytest.raises(instep.UsageError, match=r"step.use\(first, second\)"):
+        run_here(cluster, train, {"until": 3, "kind": kind, "ahead": ahead, "states": False})
     for until in 3, 6, 12, 24:
         run_here(cluster, train, {"until": until, "kind": kind, "ahead": ahead})
     check_passes(cluster, 10)
@@ -89,19 +93,22 @@ def test_another_set_is_refused_in_the_middle_of_a_pass(cluster, until):
         run_here(cluster, train, {"until": until + 1, "first_seed": 100})
 
 
-@pytest.mark.xfail(strict=True, raises=instep.StateMismatch, reason="The job never sees the sets that are read ahead.")
 def test_sets_may_be_read_ahead_between_steps(cluster):
-    def program(until):
+    def program(until, states):
         made = functools.cache(lambda number: shards(4, number))
         item = functools.cache(lambda position: made(position // SIZE)[position % SIZE])
         with instep.join({}, id, global_batch=4) as job:
             for step in job.steps(until):
+                if states:
+                    step.use(*map(made, range(3)))
                 items = list(map(item, step.samples))
                 assert step.commit()
                 log("items", items=items)
                 for samples in job.upcoming(2):
                     list(map(item, samples))
 
+    with pytest.raises(instep.UsageError, match=r"step.use\(first, second\)"):
+        run_here(cluster, program, {"until": 8, "states": False})
     for until in 8, 12:
-        run_here(cluster, program, {"until": until})
+        run_here(cluster, program, {"until": until, "states": True})
     check_passes(cluster, 2)

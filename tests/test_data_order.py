@@ -257,6 +257,7 @@ def test_each_of_many_sets_that_take_turns_is_the_jobs(cluster):
         sets = [shards(batch, 1, seed=seed) for seed in [*range(11), last_seed]]
         with instep.join({}, id, global_batch=4) as job:
             for step in job.steps(until):
+                step.use(*sets)
                 own = [(it % 12, sets[it % 12][it // 12]) for it in step.samples]
                 assert step.commit()
                 items.extend(own)
@@ -295,6 +296,7 @@ def test_sets_that_differ_only_in_their_batch_sizes_must_keep_those(cluster):
         sets = [shards(size) for size in sizes]
         with instep.join({}, id, global_batch=batch) as job:
             for step in job.steps(until):
+                step.use(*sets)
                 own = [(it % 2, sets[it % 2][it // 2]) for it in step.samples]
                 assert step.commit()
                 items.extend(own)
