@@ -30,6 +30,8 @@ def in_turns(until, sizes, turns="01", is_copied=False):
     turns *= 24
     with instep.join({}, id, global_batch=4) as job:
         for step in job.steps(until):
+            if not is_copied:
+                step.use(*sets)
             turn = turns[step.number - 1]
             start = 4 * turns[: step.number - 1].count(turn)
             items = [(int(turn), sets[int(turn)][start + it % 4]) for it in step.samples]
@@ -50,30 +52,29 @@ def test_in_an_older_job_sets_that_differ_only_in_their_sizes_keep_their_items(c
     assert used(cluster) == each_once(2)
 
 
-def test_in_an_older_job_a_set_may_get_other_sizes_beside_one_that_no_step_reads(cluster):
+def test_in_an_older_job_a_set_that_no_step_reads_keeps_its_sizes_too(cluster):
     run(cluster, in_turns, until=2, sizes=(4, 2), turns="0", is_copied=True)
     run(cluster, in_turns, until=3, sizes=(4, 2), turns="0")
-    with pytest.raises(instep.StateMismatch, match="leave these data sets their sizes"):
-        run(cluster, in_turns, until=6, sizes=(2, 2), turns="0")
-    run(cluster, in_turns, until=4, sizes=(4, 6), turns="0")
-    run(cluster, in_turns, until=6, sizes=(8, 2), turns="0")
+    for sizes in (2, 2), (4, 6), (8, 2):
+        with pytest.raises(instep.StateMismatch, match="leave these data sets their sizes"):
+            run(cluster, in_turns, until=6, sizes=sizes, turns="0")
+    run(cluster, in_turns, until=6, sizes=(4, 2), turns="0")
     assert used(cluster) == each_once(1)
 
 
-def test_sets_that_share_an_order_cannot_begin_a_pass_together_with_different_sizes(cluster):
+def test_sets_that_look_alike_begin_a_pass_together_each_with_its_own_sizes(cluster):
     def program(sizes):
         sets = [shards(size) for size in sizes]
         with instep.join({}, id, global_batch=4) as job:
             for step in job.steps(13):
+                step.use(*sets)
                 turns = {1: [0], 2: [1]}.get(step.number, [0, 1])
                 start = 4 * max(0, step.number - 2)
                 items = [(each, sets[each][start + it % 4]) for each in turns for it in step.samples]
                 assert step.commit()
                 log("items", items=items)
 
-    with pytest.raises(instep.StateMismatch, match="give them the same"):
-        run(cluster, program, sizes=(4, 8))
-    run(cluster, program, sizes=(4, 4))
+    run(cluster, program, sizes=(4, 8))
     assert used(cluster) == sorted(each_once(2) * 2)
 
 
@@ -82,6 +83,7 @@ def mixture(until, count, batch=4, changed=None):
     sets = [shards(batch, 1000 if each == changed else each) for each in range(count)]
     with instep.join({}, id, global_batch=2 * count) as job:
         for step in job.steps(until):
+            step.use(*sets)
             turns = [(it // 2 % count, 2 * (step.number - 1) + it % 2) for it in step.samples]
             items = [(each, sets[each][position]) for each, position in turns]
             if step.commit():
@@ -115,7 +117,7 @@ def test_sets_that_the_report_lacks_enter_with_their_first_step_too(cluster, pro
     def saved_orders():
         with instep.join({}, id, global_batch=2 * count) as job:
             list(job.steps(1))
-            return len(job._replica._structure.data.all)
+            return len(job._replica._structure.data.orders.all)
 
     assert run_here(cluster, saved_orders) == count
     for changed in 0, count - 1:
@@ -125,34 +127,21 @@ def test_sets_that_the_report_lacks_enter_with_their_first_step_too(cluster, pro
     assert used(cluster) == each_once(count)
 
 
-@pytest.mark.parametrize("size", [4, 10, SIZE])
-def test_other_data_that_begin_where_a_pass_ends_have_a_whole_pass(cluster, size):
-    """The second run has another seed, which a program with a set for each epoch has too."""
+@pytest.mark.parametrize("size, first", [(4, 4), (10, 10), (SIZE, SIZE), (6, 4)])
+def test_other_data_are_refused_also_where_a_pass_ends_and_the_hint_gives_them_a_whole_pass(cluster, size, first):
+    """In the last case, less than a batch of the first pass is left."""
 
-    def program(seed, until):
-        data = shards(4, seed, size)
+    def program(seed, until, begins_at=None):
+        data = Shards([size], lambda _, start: range(start, size), global_batch=6, seed=seed, begins_at=begins_at)
         with instep.join({}, id, global_batch=2) as job:
             for step in job.steps(until):
-                items = [(seed, data[it % size]) for it in step.samples]
+                items = [(seed, data[it if begins_at else it - first * seed]) for it in step.samples]
                 assert step.commit()
                 log("items", items=items)
 
-    run(cluster, program, seed=0, until=size // 2)
-    run(cluster, program, seed=1, until=size)
-    assert used(cluster) == each_once(2, size)
-
-
-def test_a_set_may_be_left_with_less_than_a_batch_of_its_pass(cluster):
-    """So this is all that is missed if a set of one batch is replaced by mistake."""
-
-    def program(seed, until):
-        data = shards(6, seed, 6)
-        with instep.join({}, id, global_batch=2) as job:
-            for step in job.steps(until):
-                items = [(seed, data[it - 4 * seed]) for it in step.samples]
-                assert step.commit()
-                log("items", items=items)
-
-    run(cluster, program, seed=0, until=2)
-    run(cluster, program, seed=1, until=5)
-    assert used(cluster) == [item for item in each_once(2, 6) if item not in [(0, 4), (0, 5)]]
+    run(cluster, program, seed=0, until=first // 2)
+    with pytest.raises(instep.StateMismatch, match=f"pass begins_at={first} to the new data set"):
+        run(cluster, program, seed=1, until=(first + size) // 2)
+    run(cluster, program, seed=1, until=(first + size) // 2, begins_at=first)
+    items = used(cluster)
+    assert len(set(items)) == len(items) == first + size and items[first:] == each_once(2, size)[size:]
