@@ -152,3 +152,27 @@ def test_a_resumed_stream_of_json_files_reads_no_used_item_again(tmp_path):
     read = []
     assert from_huggingface(rows.map(note), lengths=[1000], shuffle=False)[900] == {"n": 900}
     assert sum(number < 900 for number in read) == 0
+
+
+def json_stream(path, rows):
+    paths = [path.with_suffix(f".{number}.jsonl") for number in range(len(rows))]
+    for file, lines in zip(paths, rows, strict=True):
+        file.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    return JsonDatasetReader(list(map(str, paths)), cache_dir=path.parent / "cache", streaming=True).read()
+
+
+def test_the_hints_for_a_map_that_drops_last_batches_work(tmp_path):
+    rows = json_stream(tmp_path / "a", [[{"n": 1500 * file + n} for n in range(1500)] for file in range(4)])
+    stream = rows.map(dict, batched=True, drop_last_batch=True)
+    with pytest.raises(instep.UsageError, match=r"pass shards=1\. .* shards=4"):
+        from_huggingface(stream)
+    assert list(from_huggingface(stream, shards=1, shuffle=False)) == list(stream)
+    assert len(from_huggingface(stream, shards=4)) == 4000
+
+
+def test_the_hint_for_a_concatenation_that_loses_a_column_works(tmp_path):
+    web = json_stream(tmp_path / "web", [[{"n": n, "url": "a"} for n in range(6)]])._resolve_features()
+    chats = json_stream(tmp_path / "chats", [[{"n": n, "answer": "b"} for n in range(6)]])
+    stream = datasets.concatenate_datasets([part.filter(lambda row: row["n"] % 2) for part in (web, chats)])
+    items = list(from_huggingface(stream, shuffle=False))
+    assert items == list(stream) and [item.get("answer") for item in items] == [None] * 3 + ["b"] * 3

@@ -9,6 +9,7 @@ import functools
 import hashlib
 import itertools
 import os
+import resource
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any
@@ -30,6 +31,8 @@ _LONGEST_SKIP = 4096
 """A reader goes on over this many items of other workers. After more, the shard is opened again."""
 _IDLE_STEPS = 64
 """A reader that has not been used for this many steps is closed."""
+_FILES_FOR_A_READER = 8
+"""It needs one or two, and a mix has several sets."""
 _END = object()
 
 
@@ -204,7 +207,8 @@ class Shards:
             reader = _Reader(shard, iter(self._read(shard, start)), start, [])
         if start != reader.start or not reader.window:
             self._fill(reader, start)
-        reader.last_position, readers[lane] = position, reader
+        if len(readers) < _most_readers():
+            reader.last_position, readers[lane] = position, reader
         item = reader.window[index - start]
         reader.window[index - start] = spare_of(item)
         return item
@@ -228,6 +232,11 @@ def _digest(lengths: Array, options: tuple[int | None, ...], size: int) -> int:
 
 def _sampled(lengths: Array, options: tuple[int | None, ...], content: int, sizes: Sizes) -> Sampled:
     return Sampled(int(lengths.sum()), _digest(lengths, (*sizes, *options), 4), content)
+
+
+def _most_readers() -> int:
+    """Each may hold open files. The lanes beyond these open their shard again in every step."""
+    return resource.getrlimit(resource.RLIMIT_NOFILE)[0] // _FILES_FOR_A_READER
 
 
 def _count(start: int, stop: int, step: int, columns: int) -> int:

@@ -1,6 +1,5 @@
 """Common sources as `Shards`. Their further keywords are those of that class."""
 
-import itertools
 import os
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
@@ -14,6 +13,7 @@ from ._shards import Shards
 
 _LEAST_BLOCK, _MOST_BLOCKS = 64, 1 << 16
 """Data that can be read anywhere is cut into blocks, and those are its shards."""
+_BUFFER_BYTES = 64 << 10
 
 
 def from_parquet(files: File | Iterable[File], *, columns: Sequence[str] | None = None, **options: Any) -> Shards:
@@ -42,11 +42,19 @@ def _read_parquet(
 
     path, group = groups[shard]
     with path.open("rb") as file:
+        # A worker has a reader for each of its micro-batches, so none may hold a whole row group.
         try:
-            rows = parquet.ParquetFile(file).read_row_group(group, columns).slice(start)
-        finally:
+            reader = parquet.ParquetFile(file, buffer_size=_BUFFER_BYTES, pre_buffer=False)
+            sizes = reader.metadata.row_group(group)
+            rows = min(max(_BUFFER_BYTES * sizes.num_rows // (sizes.total_byte_size or 1), 1), _LEAST_BLOCK)
+            for batch in reader.iter_batches(rows, [group], columns, use_threads=False):
+                if start < len(batch):
+                    check_is_unchanged(path, versions[path], version_of(file))
+                    yield from batch.slice(start).to_pylist()
+                start = max(start - len(batch), 0)
+        except (OSError, ValueError):
             check_is_unchanged(path, versions[path], version_of(file))
-    return itertools.chain.from_iterable(batch.to_pylist() for batch in rows.to_batches(_LEAST_BLOCK))
+            raise
 
 
 def from_huggingface(

@@ -38,6 +38,25 @@ def check_can_be_sharded(dataset: Any) -> None:
                 f"this stream's stage {name}{' with indices' if has_indices else ''} gives other items when its shards "
                 "are read one by one\nhint: hold data out by files or with filter(), and join streams by concatenation"
             )
+        if dataset.num_shards > 1 and (lost := _lost_columns(stage) & set(dataset.features or ())):
+            raise UsageError(
+                f"this stream loses the column {min(lost)!r} when its shards are read one by one, since its first part "
+                "lacks that\nhint: filter each part before the concatenation, and not the whole after it"
+            )
+
+
+def _lost_columns(stage: Any) -> set[str]:
+    """`datasets` may cast a concatenation to the columns of its first part."""
+    inputs = _inputs(stage)
+    if _name(stage) != "Formatted" or not stage.features or _name(inputs[0]) != "VerticallyConcatenatedMultiSources":
+        return set()
+    return {name for earlier in _all_stages(inputs[0]) for name in earlier.features or ()} - set(stage.features)
+
+
+def most_dropped_rows(dataset: Any) -> int:
+    """How many the stream's maps may drop at the end of each shard, by `drop_last_batch`."""
+    maps = [it for it in _all_stages(dataset._ex_iterable) if _name(it) == "Mapped" and it.batched]
+    return sum(max((stage.batch_size or 0) - 1, 0) for stage in maps if stage.drop_last_batch)
 
 
 def has_batched_map(dataset: Any) -> bool:

@@ -15,7 +15,7 @@ from .._errors import UsageError, whole_number
 from ._chunks import Chunk, ChunkFinder, changed_data, from_chunk
 from ._content import content_of
 from ._shards import Shards
-from ._stages import Pipeline, check_can_be_sharded, files_of, has_batched_map
+from ._stages import Pipeline, check_can_be_sharded, files_of, has_batched_map, most_dropped_rows
 
 _ROWS_BETWEEN_MARKS = 10_000
 """In a longer chunk, or in a shard that has none."""
@@ -47,6 +47,14 @@ def from_stream(
     if shards is None and (joined := _shards_for_packing(dataset, [index.length for index in indexes])) != count:
         return from_stream(
             dataset, path and _file_for(joined, path), joined, options | {"_shards_before_joining": count}
+        )
+    if shards is None and (count - 1) * most_dropped_rows(dataset) > _NEGLIGIBLE_SHARE * sum(
+        it.length for it in indexes
+    ):
+        raise UsageError(
+            f"this stream's map has drop_last_batch=True, which would drop rows at the end of each of its {count} "
+            f"shards, in every pass\nhint: leave that out, or pass shards=1. A job that has trained on it keeps its "
+            f"items with shards={count}"
         )
     # The files may be remote, so none is opened. Their order by name is the same in whichever folder they lie.
     files = files_of(dataset)
