@@ -144,9 +144,9 @@ class Run:
         self.scaler = torch.amp.GradScaler("cpu")
         self.average = torch.nn.Linear(3, 1)
 
-    def join(self):
+    def join(self, **options):
         parts = {"scheduler": self.scheduler, "scaler": self.scaler, "extra_state": {"average": self.average}}
-        return instep.torch.join(self.model, self.optimizer, batch=1, **parts)
+        return instep.torch.join(self.model, self.optimizer, batch=1, **parts, **options)
 
     def backward(self):
         self.scaler.scale(self.model(torch.ones(3))).backward()
@@ -185,10 +185,36 @@ def test_clearing_the_gradients_before_advance_is_an_error(set_to_none):
 
 def test_a_later_batch_may_be_dropped_by_clearing_its_gradients():
     run = Run()
-    with run.join() as job:
+    with run.join(local_edits=True) as job:
         for step in job.steps(until=3):
             run.backward()
             if step.number == 2:
+                run.optimizer.zero_grad()
+            step.advance()
+    assert run.optimizer.state[run.model.weight]["step"] == 2
+
+
+@pytest.mark.parametrize("set_to_none", [True, False])
+def test_clearing_them_in_a_later_step_is_an_error_too(set_to_none):
+    run = Run()
+    with pytest.raises(instep.UsageError, match="zero_grad"), run.join() as job:
+        for step in job.steps(until=5):
+            run.backward()
+            if step.number == 4:
+                run.optimizer.zero_grad(set_to_none)
+            step.advance()
+    assert job.applied == 3
+
+
+@pytest.mark.parametrize("factor", [0, torch.nan, None], ids=["zeros", "not finite", "no backward"])
+def test_a_batch_that_would_train_nothing_may_be_dropped(factor):
+    run = Run()
+    with run.join() as job:
+        for step in job.steps(until=3):
+            if step.number != 2:
+                run.backward()
+            elif factor is not None:
+                (run.model.weight.sum() * factor).backward()
                 run.optimizer.zero_grad()
             step.advance()
     assert run.optimizer.state[run.model.weight]["step"] == 2
