@@ -74,7 +74,7 @@ def test_additive_programs_train_as_they_do_without_instep(cluster):
 def test_groups_with_views_of_their_weights_go_on_after_a_kill(cluster):
     compare(
         cluster,
-        "groups,5,event=blackout,workers=1,group_size=3,optimizer=adamw,extra=late_views,meshes=two",
+        "groups,5,event=blackout,save=snapshots,workers=1,group_size=3,optimizer=adamw,extra=late_views,meshes=two",
         "groups,6,event=kill,sharded=no,optimizer=with_views,extra=views,sync=last_pass,weight=tokens",
     )
 
