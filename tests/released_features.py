@@ -280,6 +280,8 @@ class Job(NamedTuple):
     """Such a job is a fleet."""
     save: str | None = None
     uses_torch: bool = False
+    save_every: int | None = None
+    is_fleet: bool = False
 
 
 JOBS = {
@@ -314,7 +316,14 @@ JOBS_OF_0_3 = {name: (JOBS | JOBS_OF_594FB2CB)[name] for name in _ALSO_OF_0_3} |
     "mixed": Job(mixed),
     "narrow": Job(narrow, has_store=True),
 }
-ALL_JOBS = JOBS | JOBS_OF_594FB2CB | JOBS_OF_0_3
+# 9aeb2be8 saved these.
+JOBS_OF_0_3 |= {"kept": Job(), "kept-fewer": Job(has_store=True), "save-every": Job(has_store=True, save_every=60)}
+STOPPED_BY_0_3 = {
+    "stopped": Job(has_store=True),
+    "stopped-without-a-store": Job(is_fleet=True),
+    "stopped-under-save-every": Job(has_store=True, save_every=60),
+}
+ALL_JOBS = STOPPED_BY_0_3 | JOBS | JOBS_OF_594FB2CB | JOBS_OF_0_3
 
 
 def start(cluster: Any, job: Job, until: int, hang: bool = False, hosts: int = WORKERS, **flags: Any) -> None:
@@ -324,8 +333,11 @@ def start(cluster: Any, job: Job, until: int, hang: bool = False, hosts: int = W
     cluster.hosts.clear()
     cluster.env |= ENVIRONMENT
     args, flags = {"until": until, "hang": hang}, {"min_workers": hosts, "patience": 60, "save": job.save} | flags
-    if job.has_store:
-        cluster.coordinator(init=not (cluster.dir / "coordinator-0").exists(), **{"store": STORE} | flags)
+    if job.save_every:
+        flags["save_every"] = job.save_every
+    if job.has_store or job.is_fleet:
+        store = STORE if job.has_store else None
+        cluster.coordinator(init=not (cluster.dir / "coordinator-0").exists(), **{"store": store} | flags)
         for _ in range(hosts):
             cluster.host(job.program, args=args)
     else:

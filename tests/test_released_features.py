@@ -7,8 +7,19 @@ import pytest
 from safetensors import safe_open
 
 from released_archives import AT_594FB2CB, V0_2, V0_3, extract
-from released_features import ALL_JOBS, JOBS, JOBS_OF_0_3, JOBS_OF_594FB2CB, LAST, Job, export, shards, start
-from released_jobs import kill
+from released_features import (
+    ALL_JOBS,
+    JOBS,
+    JOBS_OF_0_3,
+    JOBS_OF_594FB2CB,
+    LAST,
+    STOPPED_BY_0_3,
+    Job,
+    export,
+    shards,
+    start,
+)
+from released_jobs import COMMITTED, WORKERS, kill
 
 
 def contents(folder):
@@ -55,6 +66,22 @@ def test_it_exports_the_same_bits_before_and_after_it_goes_on(cluster, name, rel
     export(cluster, job, cluster.dir / "after")
     # This version may keep a step that the released one has lost.
     assert contents(cluster.dir / "after").items() >= contents(cluster.dir / "released/after").items()
+
+
+@pytest.mark.parametrize("name", STOPPED_BY_0_3)
+def test_a_stopped_job_stays_stopped_and_goes_on_after_a_resume(cluster, name):
+    job = unpack(cluster, name, V0_3)
+    export(cluster, job, cluster.dir / "before")
+    assert contents(cluster.dir / "before") == contents(cluster.dir / "released/before")
+    start(cluster, job, LAST)
+    cluster.finish()
+    assert cluster.wait_committed(COMMITTED)["stopped"] and not cluster.events("offered")
+    cluster.operate("resume")
+    start(cluster, job, LAST)
+    cluster.finish()
+    assert cluster.wait_committed(LAST)["kept"] == [5, 10, 15]
+    assert {offer.step for offer in cluster.events("offered")} == set(range(COMMITTED + 1, LAST + 1))
+    assert [result.state == result.plain for result in cluster.events("result")[-WORKERS:]] == [True] * WORKERS
 
 
 def last_event(cluster, job, event):

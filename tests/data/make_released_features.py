@@ -72,7 +72,7 @@ def operate(cluster: Cluster, name: str) -> None:
     cluster.wait_events("saved", WORKERS)
     if name == "kept-fewer":
         cluster.wait_status(lambda status: len(status["kept"]) == 2, "fewer kept steps")
-    elif name == "stopped":
+    elif name.startswith("stopped"):
         # The command would wait for a snapshot, which the sleeping workers don't take.
         cluster.attempt("stop", "--timeout", 3)
         assert "an operator stopped the job" in cluster.coordinators[0].output()
@@ -83,9 +83,9 @@ def save(cluster: Cluster, name: str) -> None:
     job = ALL_JOBS[name]
     if name in ("kept-overtaken", "kept-unsaved", "kept-missed"):
         return overtake(cluster, name)
-    if name in ("kept-fewer", "moved", "stopped"):
+    if name.startswith(("kept-fewer", "moved", "stopped")):
         return operate(cluster, name)
-    keep_every = KEEP_EVERY if name.startswith(("kept", "fork", "by-snapshot", "trainer")) else None
+    keep_every = KEEP_EVERY if name.startswith(("kept", "fork", "by-snapshot", "save-every", "trainer")) else None
     # That version's Trainer can't be left by `sys.exit`, so its snapshot is that of a kept step.
     if name != "trainer":
         start(cluster, job, COMMITTED if name == "kept-finished" else FINISHED, keep_every=keep_every)
