@@ -1,4 +1,5 @@
-//! Pieces on their way to being saved, and putting them in the store. A put is answered once, and given up only if it stalls.
+//! Pieces on their way to being saved, and putting them in the store. A put is answered once, after its object
+//! has been read back, and is given up only if it stalls.
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
@@ -164,13 +165,17 @@ impl Destination {
         }
         let counted = traffic.clone();
         let store = self.store.metered(move |bytes| counted.add_write(id, Flow::Store, bytes));
-        let put = || store.put(object, pieces.iter().map(|piece| (piece.key, piece.bytes.clone())).collect());
-        if let Err(error) = traffic.with_retries(put).await {
+        let bodies = || pieces.iter().map(|piece| (piece.key, piece.bytes.clone())).collect();
+        if let Err(error) = traffic.with_retries(|| store.put(object, bodies())).await {
             let error = Failure::from(error);
             *lock(&self.last_failure) = Some(FailedPut { at: Instant::now(), error: error.clone() });
             return Err(error);
         }
         drop(permit);
+        // Each run of bytes that comes back shows that the write is getting on, but they have been counted already.
+        let counted = traffic.clone();
+        let store = self.store.metered(move |_| counted.add_write(id, Flow::Store, 1));
+        traffic.with_retries(|| store.read_back(object, bodies())).await?;
         if pieces.iter().all(|piece| piece.hash.is_none()) {
             return Ok(());
         }

@@ -148,11 +148,13 @@ impl Destination {
                 let disk = disk.clone();
                 spawn_blocking(move || disk.write(&[(slice.key, &bytes)])).await?.map_err(io::Error::other)
             }
-            Sink::Store { store, .. } => {
-                with_retries(|| store.put_and_find(slice.object, vec![(slice.key, bytes.clone())]))
-                    .await
-                    .map_err(io::Error::other)
-            }
+            Sink::Store { store, .. } => with_retries(|| async {
+                let pieces = vec![(slice.key, bytes.clone())];
+                store.put(slice.object, pieces.clone()).await?;
+                store.read_back(slice.object, pieces).await
+            })
+            .await
+            .map_err(io::Error::other),
         }
     }
 

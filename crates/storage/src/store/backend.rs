@@ -9,6 +9,7 @@ use instep_protocol::transfer::{Failure, FailureKind};
 
 use super::bucket::{self, Bucket};
 use super::directory::Directory;
+use super::read_back::Expected;
 
 /// What a backend says.
 pub type Answer<T> = Result<T, AnyError>;
@@ -97,6 +98,14 @@ impl Backend {
         match self {
             Self::Directory(directory) => directory.get(path, range).await,
             Self::Bucket(bucket) => bucket.get(path, range).await,
+        }
+    }
+
+    /// Whether the file is there, with exactly these bytes.
+    pub async fn has(&self, path: &str, expected: Expected) -> Answer<bool> {
+        match self {
+            Self::Directory(directory) => directory.has(path, expected).await,
+            Self::Bucket(bucket) => bucket.has(path, expected).await,
         }
     }
 

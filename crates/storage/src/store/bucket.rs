@@ -1,6 +1,7 @@
 //! A store in a bucket of S3 or of Google's, or in a container of Azure's. [`super::cloud`] has what differs between them.
 
 use std::fmt::Display;
+use std::io::Write;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -17,6 +18,7 @@ use url::Url;
 
 use super::backend::{Answer, AnyError, Created, Listed, Unsuitable, classify, cut_short};
 use super::cloud::{Client, Settings, Signing};
+use super::read_back::Expected;
 use crate::files;
 
 /// Keys that are refused are fetched again at most this often.
@@ -150,6 +152,17 @@ impl Bucket {
             Err(error) if has_code(&error, &["InvalidRange"]) => Ok(Some(Bytes::new())),
             Err(error) => Err(error),
         }
+    }
+
+    pub async fn has(&self, path: &str, mut expected: Expected) -> Answer<bool> {
+        let mut runs = match self.read(path, None).await {
+            Err(error) if is_missing(&error) => return Ok(false),
+            object => object?.into_stream(),
+        };
+        while let Some(run) = runs.next().await {
+            expected.write_all(&run?)?;
+        }
+        Ok(expected.is_met())
     }
 
     /// Reads the first byte. The answer to a HEAD has no body, so it can't tell a missing object from a missing bucket.

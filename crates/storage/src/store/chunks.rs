@@ -52,12 +52,12 @@ impl Chunks {
 }
 
 /// Appends all of `file` to `bytes`.
-pub fn read(mut file: impl Read, bytes: &mut Vec<u8>, progress: Option<&Progress>) -> io::Result<()> {
+pub fn read(mut file: impl Read, bytes: &mut impl Write, progress: Option<&Progress>) -> io::Result<()> {
     report(progress, 0)?;
     loop {
-        match file.by_ref().take(READ_BYTES).read_to_end(bytes)? {
+        match io::copy(&mut file.by_ref().take(READ_BYTES), bytes)? {
             0 => return Ok(()),
-            count => report(progress, count)?,
+            count => report(progress, count as usize)?,
         }
     }
 }

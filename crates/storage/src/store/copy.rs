@@ -18,7 +18,7 @@ impl Store {
         let pieces = compute(bytes.len(), move || object::scan(&scanned)).await?;
         if !pieces.is_empty() {
             self.send(Kind::put(bytes.len() as u64), || self.0.backend.put(&path, vec![bytes.clone()])).await?;
-            self.expect_size(&name, bytes.len() as u64).await?;
+            self.compare(&path, &[bytes]).await?;
         }
         Ok(pieces)
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use rustix::fs::{AtFlags, Mode, OFlags};
+use rustix::fs::{Advice, AtFlags, Mode, OFlags};
 use tokio::sync::Semaphore;
 use url::Url;
 
@@ -22,6 +22,7 @@ use super::backend::{Answer, Created, Listed, Unsuitable};
 use super::chunks::{self, Chunks};
 use super::name::{DATA, RECORDS};
 use super::progress::Progress;
+use super::read_back::Expected;
 use crate::error::{Doing, Error, Result};
 use crate::{files, unblock};
 
@@ -134,6 +135,21 @@ impl Directory {
                 sync_if_writable(folder)?;
             }
             Ok(Some(bytes.into()))
+        })
+        .await
+    }
+
+    pub async fn has(&self, path: &str, mut expected: Expected) -> Answer<bool> {
+        let (path, progress) = (self.root.join(path), Progress::current());
+        self.run(move |_| {
+            let file = match files::open(File::options().read(true), &path) {
+                Err(error) if error.kind() == ErrorKind::NotFound && folder_of(&path).is_dir() => return Ok(false),
+                other => other.doing("read", &path)?,
+            };
+            // This machine's cache has what was written, and not what the share has kept.
+            rustix::fs::fadvise(&file, 0, None, Advice::DontNeed).map_err(io::Error::from).doing("read", &path)?;
+            chunks::read(file, &mut expected, progress.as_ref()).doing("read", &path)?;
+            Ok(expected.is_met())
         })
         .await
     }

@@ -15,6 +15,7 @@ mod marks;
 mod name;
 mod object;
 mod progress;
+mod read_back;
 mod records;
 mod requests;
 mod reserve;
@@ -24,7 +25,7 @@ use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
-use backend::{Answer, AnyError, Backend, classify, cut_short};
+use backend::{Answer, AnyError, Backend, classify};
 use bucket::Bucket;
 use bytes::Bytes;
 use directory::Directory;
@@ -175,18 +176,6 @@ impl Store {
         let path = object_path(&object);
         let put = self.send(kind, || self.0.backend.put(&path, parts.clone()));
         self.0.requests.throttled(put).await.map_err(|failure| self.unavailable(failure.into()))
-    }
-
-    /// As [`Self::put`], for an object that no leader will look up before it is committed.
-    pub async fn put_and_find(&self, object: ObjectName, pieces: Vec<(PieceKey, Bytes)>) -> Result<()> {
-        let size = pieces.iter().map(|(_, body)| PIECE_HEADER_BYTES + body.len() as u64).sum();
-        self.put(object, pieces).await?;
-        self.expect_size(&object, size).await.map_err(|error| self.unavailable(error))
-    }
-
-    /// A store may confirm a put and keep only its beginning.
-    async fn expect_size(&self, object: &ObjectName, size: u64) -> Answer<()> {
-        if self.size_of(object).await? == Some(size) { Ok(()) } else { Err(cut_short(&object_path(object))) }
     }
 
     /// Reads one piece by its range. `None` means that the store answered, and doesn't hold the object.
