@@ -10,7 +10,6 @@ use std::time::Duration;
 use futures_util::FutureExt;
 use futures_util::future::OptionFuture;
 use instep_protocol::Serial;
-use instep_protocol::departure::KeepReason;
 use instep_protocol::host::Exit;
 use instep_worker::group::GROUP_VARIABLE;
 use instep_worker::status::StatusPage;
@@ -462,10 +461,10 @@ pub async fn supervise(
                         return Err(error);
                     }
                     tracing::warn!("{error}");
-                    return Ok(match (children.final_outcome(*stage), why) {
-                        (Outcome::Preempted, KeepReason::LastCopy) => Outcome::PreemptedWithLastCopy,
-                        (Outcome::Evicted, KeepReason::LastCopy) => Outcome::EvictedWithLastCopy,
-                        (outcome, _) => outcome,
+                    return Ok(match children.final_outcome(*stage) {
+                        Outcome::Preempted => Outcome::PreemptedWithLastCopy,
+                        Outcome::Evicted => Outcome::EvictedWithLastCopy,
+                        outcome => outcome,
                     });
                 }
                 Some(Tiding::Exit(Exit::TurnedAway(why))) => return Err(Error::TurnedAway(why)),
