@@ -259,3 +259,16 @@ fn it_is_saved_although_every_host_is_replaced_meanwhile() {
         },
     );
 }
+
+#[test]
+fn a_new_leader_keeps_the_later_steps_although_every_worker_has_died() {
+    setup(SaveMode::Log).play(|job| {
+        job.make_line_thin(Route::Store, RATE, Duration::ZERO);
+        run_until_agreed(job, KEPT.0 + 3);
+        expect_nothing_lost(job, |job| {
+            (0..HOSTS).for_each(|host| job.kill_worker(host, 0));
+            job.kill_coordinator(0);
+            job.start_coordinator(0);
+        });
+    });
+}

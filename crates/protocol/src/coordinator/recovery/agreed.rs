@@ -58,9 +58,6 @@ impl Recovery {
     pub(super) fn held_steps(&self, cx: &Context, commit: &CommitRecord) -> Vec<Arc<AgreedStep>> {
         let mut steps = self.held_steps_of_known_state(cx, commit);
         steps.extend(self.late_steps(cx, commit, &steps).unwrap_or_default());
-        if self.has_nobody_the_state(commit) {
-            resume::drop_overtaking(&mut steps, commit);
-        }
         steps
     }
 

@@ -37,12 +37,6 @@ pub fn drop_unapplied(steps: &mut Vec<Arc<AgreedStep>>) {
     steps.truncate(steps.iter().rposition(|step| step.finishes.advance).map_or(0, |last| last + 1));
 }
 
-/// Drops the steps that have overtaken a kept step, so that workers stop there and can save it.
-pub fn drop_overtaking(steps: &mut Vec<Arc<AgreedStep>>, commit: &CommitRecord) {
-    let is_overtaking = |step: &Arc<AgreedStep>| commit.kept.lacks(Step(step.step.0.saturating_sub(1)));
-    steps.truncate(steps.iter().position(is_overtaking).unwrap_or(steps.len()));
-}
-
 /// Builds the state to go on with. `ledger` has the operator's settings, and `known` is the [`newest_state`].
 pub fn resume(
     ledger: &JobState,
