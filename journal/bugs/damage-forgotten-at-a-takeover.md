@@ -16,6 +16,6 @@ It also reads those objects first, since an old ledger may name one that has bee
 **Tests.** In `crates/sim/tests/scripts/store_verification.rs`: `a_new_leader_commits_nothing_on_top_of_damage_that_the_last_one_had_found`, with a restart and with a blackout that loses the ledger,
 and `damage_that_only_an_old_ledger_remembers_is_cleared_by_reading`.
 
-**Limit.** A leader that dies between its read and the ledger's entry has told nobody. That is the same history as one in which the scrub had not yet reached the object.
+**Limit.** A leader that died between its read and the ledger's entry had told nobody. It now [tells the hosts too](7008-damage-that-was-read-is-forgotten.md).
 
 **Review.** An independent review [tried variations](../runs/promises.md#tries-at-breaking-the-fixes) on real processes.

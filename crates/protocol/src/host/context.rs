@@ -14,6 +14,7 @@ use super::persist::lost_pieces::LostPieces;
 use super::persist::shared_reserve::SharedReserve;
 use super::persist::whole_copy::{self, WholeCopy};
 use crate::budget::{Budget, Sizes};
+use crate::clock::ms;
 use crate::commit::CommitRecord;
 use crate::job_state::JobState;
 use crate::local::ToWorker;
@@ -25,6 +26,9 @@ use crate::saved::Manifest;
 use crate::transfer::{Activity, Backlog, Flow, Progress};
 use crate::{HostId, JobId, Serial, Step, Time};
 
+/// The leader repeats its word twice a second. It lapses well within a worker's [patience](crate::notice::patience).
+const MEMBER_STAYS_FOR: Duration = ms(1_500);
+
 #[derive(Clone, Debug, Default)]
 pub struct Context {
     pub now: Time,
@@ -35,6 +39,8 @@ pub struct Context {
     pub leader: Option<Link>,
     /// When the host last heard a leader after a silence. What follows at once may be old news.
     pub back_in_touch: Time,
+    /// When the leader last sent [`crate::message::ToHost::MemberStays`].
+    pub member_stayed: Option<Time>,
     /// The host has told a starting leader which steps it holds, and has heard from no leader since.
     pub has_answered_inquiry: bool,
     /// Where a starting leader has said that the job has finished, until the host follows a leader.
@@ -74,6 +80,11 @@ impl Context {
         let mut steps = uncommitted.map_while(|before| self.job.step(Step(before + 1)));
         let applied = steps.find(|step| step.finishes.advance).map_or(self.committed.step, |step| step.step);
         whole_copy::lacked_step(self).map_or(applied, |overtaken| applied.min(overtaken))
+    }
+
+    /// Whether this host may have the last copy of an agreed step, in its memory or in a worker's state.
+    pub fn may_have_last_steps(&self) -> bool {
+        self.committed.step < self.job.agreed && self.member_stayed.is_none_or(|at| self.since(at) >= MEMBER_STAYS_FOR)
     }
 
     /// Whether a learner that loads the saved state will probably find no log after it.

@@ -4,12 +4,13 @@
 //!
 //! | the host | it |
 //! | --- | --- |
-//! | may have a last copy, and had its notice less than [`AFTER_NOTICE`] ago | stays, since a successor may yet come |
+//! | may have a last copy, and had its notice less than [`DEADLINE`] ago | stays, since a successor may yet come |
 //! | is told within [`LINGER`] that the store is damaged | stays, since the store may yet be found whole |
 //! | is dismissed | exits |
 //! | is held by a leader | stays until nothing has moved for [`COPY_STANDSTILL`], and [`LONGEST_STAY`] at most |
 //! | may have a last copy, has had a notice, hears no leader, and knows of no member that goes on | stays for [`COPY_STANDSTILL`] |
 //! | hears no leader, and has no reason to keep its disk | exits after [`LINGER_ALONE`] of silence |
+//! | is past the [`DEADLINE`] of its notice | exits after [`LINGER_ALONE`] |
 //! | is none of these | exits after [`LINGER`] and [`LINGER_ALONE`] |
 
 use std::time::Duration;
@@ -19,12 +20,11 @@ use super::{Action, Exit, Host};
 use crate::clock::ms;
 use crate::departure::{COPY_STANDSTILL, KeepReason, LINGER};
 use crate::message::ToLeader;
+use crate::notice::DEADLINE;
 use crate::{AttemptId, Time};
 
 /// How long a host without workers stays for a leader that doesn't answer.
 pub const LINGER_ALONE: Duration = ms(3_000);
-/// The shortest notice that a provider gives is 30 s, and the host should have said its last words by then.
-const AFTER_NOTICE: Duration = ms(20_000);
 /// A copy that fails at its end and begins again would move bytes for ever. No provider's notice is as long as this.
 const LONGEST_STAY: Duration = ms(600_000);
 /// A host with a notice may be killed at any moment, so it warns as soon as a handover has taken this long.
@@ -58,6 +58,10 @@ impl Departure {
         self.ready.is_some()
     }
 
+    pub fn notice(&self) -> Option<Time> {
+        self.notice
+    }
+
     /// The notice of all its workers counts as the host's while their processes exit. After that, new workers may attach.
     pub fn has_notice(&self, now: Time) -> bool {
         self.notice.is_some() || self.workers_noticed.is_some_and(|at| now.saturating_sub(at) < LINGER)
@@ -77,7 +81,7 @@ impl Departure {
     }
 
     fn awaits_successor(&self, now: Time, reason: Option<KeepReason>) -> bool {
-        reason == Some(KeepReason::LastCopy) && self.notice.is_some_and(|at| now.saturating_sub(at) < AFTER_NOTICE)
+        reason == Some(KeepReason::LastCopy) && self.notice.is_some_and(|at| now.saturating_sub(at) < DEADLINE)
     }
 
     fn exit(&self, reason: Option<KeepReason>) -> Exit {
@@ -102,6 +106,8 @@ impl Departure {
             COPY_STANDSTILL
         } else if situation.is_alone && reason.is_none() {
             Duration::ZERO
+        } else if self.notice.is_some_and(|at| now >= at + DEADLINE) {
+            LINGER_ALONE
         } else {
             LINGER + LINGER_ALONE
         };
@@ -120,7 +126,8 @@ impl Departure {
 impl Host {
     /// The host has had its preemption notice.
     pub fn handle_notice(&mut self) {
-        self.departure.notice.get_or_insert(self.cx.now);
+        let at = *self.departure.notice.get_or_insert(self.cx.now);
+        self.workers.values_mut().for_each(|worker| worker.give_notice(at));
         self.handle_leaving();
     }
 
@@ -131,7 +138,7 @@ impl Host {
     /// All of the host's workers leave at the next boundary.
     pub fn handle_leaving(&mut self) {
         self.leaving = true;
-        self.workers.values_mut().for_each(Worker::give_notice);
+        self.workers.values_mut().for_each(Worker::dismiss);
     }
 
     /// No worker is left, or to come. [`Action::Exit`] follows once the job can do without this host.

@@ -214,7 +214,7 @@ impl Host {
                     self.cx.tell(serial, ToWorker::Evaluation(id, reply));
                 }
             }
-            ToHost::Evict(serials) => self.for_workers(&serials, Worker::give_notice),
+            ToHost::Evict(serials) => self.for_workers(&serials, Worker::dismiss),
             ToHost::MustReach(peer) => {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);
                 self.must_reach.retain(|other| other.id != peer.id);
@@ -225,6 +225,8 @@ impl Host {
             ToHost::Join(message) => self.handle_join_message(message),
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
             ToHost::KeepDiskFor(decision) => self.keep_mark.handle_told(&mut self.cx, decision),
+            ToHost::Damaged(objects) => self.damaged = objects,
+            ToHost::MemberStays => self.cx.member_stayed = Some(self.cx.now),
             ToHost::Dismissed { keep } => self.handle_dismissed(keep),
             ToHost::Ping { .. }
             | ToHost::Holdup(_)

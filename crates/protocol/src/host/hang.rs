@@ -5,7 +5,7 @@
 //! | its host | in one step for | replaceable for |
 //! | --- | --- | --- |
 //! | any | its `timeout`, and [`SHORTEST_HANG`] at least | [`CONFIRMATION`] |
-//! | had a notice [`AFTER_NOTICE`] ago | three steps' time, and [`SHORTEST_HANG_AFTER_NOTICE`] at least | [`CONFIRMATION_AFTER_NOTICE`] |
+//! | is past the [`notice::DEADLINE`] | three steps' time, and [`SHORTEST_HANG_AFTER_NOTICE`] at least | [`CONFIRMATION_AFTER_NOTICE`] |
 //!
 //! A notice must not abort a long step, and time alone can't tell one from a hang. So the second row is only for these workers:
 //!
@@ -18,7 +18,7 @@
 //! | --- | --- |
 //! | is on a host that hears no leader, so the others may be gone | no |
 //! | is in a job whose state is disputed | no |
-//! | is on a host with a notice, and a store has every agreed step | yes, since its machine is about to go anyway |
+//! | is on a host with a notice, and a store or a member that stays has every agreed step | yes, since its machine is about to go anyway |
 //! | is no member | if the job has members |
 //! | is a member, and some agreed step is not committed | no |
 //! | is a member | if another member has joined since it began to hang |
@@ -42,8 +42,6 @@ const SHORTEST_HANG: Duration = ms(45_000);
 /// Long enough for the leader to have removed members that were lost.
 const CONFIRMATION: Duration = ms(15_000);
 
-/// It leaves the host time to exit within 25 s of its notice.
-const AFTER_NOTICE: Duration = ms(20_000);
 const SHORTEST_HANG_AFTER_NOTICE: Duration = ms(10_000);
 const CONFIRMATION_AFTER_NOTICE: Duration = ms(5_000);
 
@@ -53,6 +51,7 @@ struct Situation {
     hears_leader: bool,
     since_notice: Option<Duration>,
     is_blocked: bool,
+    may_have_last_steps: bool,
 }
 
 /// One worker's stay in one step.
@@ -77,7 +76,8 @@ impl HangWatch {
     ) -> Option<Duration> {
         let worker = WorkerId { host: host.cx.id(), serial };
         let (hears_leader, since_notice) = (host.has_live_leader(), host.time_since_notice());
-        let situation = Situation { hears_leader, since_notice, is_blocked: since_notice.is_some() && is_blocked() };
+        let (is_blocked, may_have_last_steps) = (since_notice.is_some() && is_blocked(), host.cx.may_have_last_steps());
+        let situation = Situation { hears_leader, since_notice, is_blocked, may_have_last_steps };
         self.look_at(&host.cx.job, situation, worker, timeout)
     }
 
@@ -93,7 +93,7 @@ impl HangWatch {
         let has_timed_out = self.idle >= timeout.max(SHORTEST_HANG) && self.replaceable >= CONFIRMATION;
         let is_removed = !job.membership.contains(worker) && job.typical_ms > 0;
         let is_stuck = self.blocked >= SHORTEST_HANG_AFTER_NOTICE && job.commit.store.is_some();
-        let outstays_notice = host.since_notice >= Some(AFTER_NOTICE)
+        let outstays_notice = host.since_notice >= Some(notice::DEADLINE)
             && (is_removed || is_stuck)
             && self.idle >= notice::patience(job).max(SHORTEST_HANG_AFTER_NOTICE)
             && self.replaceable >= CONFIRMATION_AFTER_NOTICE;
@@ -106,7 +106,7 @@ fn is_replaceable(job: &JobState, host: Situation, worker: WorkerId, members_at_
     if job.recovering || job.has_ended() || job.is_over() || job.dispute.is_open() || job.contest.is_some() {
         return false;
     }
-    if host.since_notice.is_some() && job.commit.store.is_some() && job.pending.is_empty() {
+    if host.since_notice.is_some() && job.commit.store.is_some() && !host.may_have_last_steps {
         return true;
     }
     if !job.membership.contains(worker) {
@@ -126,7 +126,7 @@ mod tests {
     fn killed_at(before: &str, rank: usize, after: &JobState, hears_leader: bool, timeout: u64) -> Option<u64> {
         let (mut watch, before, timeout) = (HangWatch::default(), record(before), Duration::from_secs(timeout));
         let worker = before.membership.workers().nth(rank).expect("it is a member");
-        let host = Situation { hears_leader, since_notice: None, is_blocked: false };
+        let host = Situation { hears_leader, since_notice: None, is_blocked: false, may_have_last_steps: false };
         watch.look_at(&before, host, worker, timeout);
         (0..2_000).find_map(|_| watch.look_at(after, host, worker, timeout)).map(|idle| idle.as_secs())
     }
@@ -164,7 +164,8 @@ mod tests {
             (HangWatch::default(), record("AA").membership.workers().nth(1).expect("it is a member"));
         (1..500).find(|second| {
             let since_notice = Some(Duration::from_secs(*second));
-            let host = Situation { hears_leader, since_notice, is_blocked: is_blocked_at(*second) };
+            let (is_blocked, may_have_last_steps) = (is_blocked_at(*second), !job.pending.is_empty());
+            let host = Situation { hears_leader, since_notice, is_blocked, may_have_last_steps };
             watch.look_at(job, host, worker, Duration::from_secs(600)).is_some()
         })
     }

@@ -20,12 +20,14 @@ impl Host {
         let flushing = self.workers.iter().filter(|(_, worker)| worker.is_held_by_saving());
         self.evaluations.retain(|serial| self.workers.contains_key(serial));
         let is_first = std::mem::take(&mut self.is_newly_welcomed);
+        self.damaged.retain(|object| !self.cx.job.damaged.contains(object));
         let mut beat = Heartbeat {
             excused: self.evaluations.excused(&self.cx, &self.crew.0),
             flushing: flushing.map(|(serial, _)| *serial).collect(),
             silent: silent.collect(),
             archive_digests: is_first.then(|| self.archive.digests()),
             ages: is_first.then(|| self.ages.report()),
+            damaged: self.damaged.iter().copied().filter(|_| is_first).collect(),
             lease: self.supply.lease,
             reads_snapshot: self.supply.reads_snapshot(),
             synced_snapshot: self.witness.synced_snapshot(),

@@ -1,5 +1,6 @@
 //! Everything that a coordinator says to a host.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -189,4 +190,9 @@ pub enum ToHost {
     /// The operator's decision with this id may close the store at any moment, after which the job needs the disks. `None`
     /// takes that back. The host acknowledges it in `Heartbeat::keeps_disk_for`.
     KeepDiskFor(Option<u64>),
+    /// The leader has found these objects damaged in the store, and may be lost before the ledger has that.
+    Damaged(BTreeSet<ObjectName>),
+    /// A member that is not leaving has every step that this host's workers have. Repeated twice a second while that holds, to
+    /// hosts that have a notice or a worker that waits for a commit. See [`crate::notice`].
+    MemberStays,
 }

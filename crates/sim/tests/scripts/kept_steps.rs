@@ -369,6 +369,21 @@ fn status_lists_the_kept_steps_of_a_move_as_soon_as_their_holders_are_back() {
 }
 
 #[test]
+fn a_kept_step_that_a_move_has_yet_to_bring_is_said_to_be_on_absent_hosts() {
+    Setup { store_delay: ms(50), ..setup(false) }.play(|job| {
+        job.run_until_committed(101);
+        let (before, url) = (job.status().kept, job.new_store().url());
+        job.begin_decision(DecisionKind::Store(Some(url)), false);
+        job.run_until("it has moved", |job| job.has_logged("leading term 2"));
+        job.run_for(ms(150));
+        (0..3).for_each(|host| job.kill_host(host));
+        job.run_until("some are left out", |job| !job.status().kept.starts_with(&before));
+        let warnings = job.status().warnings;
+        assert!(warnings.len() == 1 && warnings[0].starts_with("the hosts that are here lack"), "{warnings:?}");
+    });
+}
+
+#[test]
 fn status_lists_every_kept_step_while_they_move_from_the_disks_to_a_store() {
     for steps in [100, 102] {
         Setup { store_delay: ms(50), ..setup(false) }.play(|job| {

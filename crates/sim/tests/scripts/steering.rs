@@ -154,9 +154,7 @@ fn a_stopped_job_keeps_its_last_step() {
     });
 }
 
-/// An open bug: journal/bugs/withdrawn-request-to-keep-stays.md.
 #[test]
-#[should_panic(expected = "has passed the requested")]
 fn a_request_that_is_withdrawn_while_its_record_is_on_its_way_is_forgotten() {
     let keep = Some(KeepPolicy { every: 5, last: 5 });
     let setup = Setup { hosts: 1, store: true, keep, finish: Finish::Advance, ..Setup::default() };

@@ -1,10 +1,11 @@
 //! Known damage outlives the leader, and the last hosts exit with 0 only once the store has been read back.
 
 use instep_protocol::coordinator::StoreAnswer;
-use instep_protocol::message::ToLeader;
+use instep_protocol::job_state::{Body, Item};
+use instep_protocol::message::{Answer, Command, ToLeader};
 use instep_protocol::piece::{ObjectName, PieceKind};
 use instep_protocol::saved::Segment;
-use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, StoreContents, secs};
+use instep_sim::script::{Hold, LedgerBackup, Request, Script, Setup, StoreContents, ms, secs};
 
 fn is_whole(job: &Script) -> bool {
     let (commit, store) = (&job.ledger().commit, job.store());
@@ -55,6 +56,72 @@ fn a_new_leader_commits_nothing_on_top_of_damage_that_the_last_one_had_found() {
             assert!(is_whole(job));
             (0..3).for_each(|host| job.lose_disk(host));
             job.settle();
+        });
+    }
+}
+
+#[test]
+fn the_hosts_tell_a_new_leader_of_damage_that_the_ledger_never_had() {
+    Setup { store: true, etcd: true, state_bytes: 96 << 20, ..Setup::default() }.play(|job| {
+        let puts = hold_puts_of_slices(job);
+        let entry = job.hold(|request| {
+            matches!(request, Request::Append { item: Item::Entry(it), .. } if matches!(it.body, Body::Damaged(_)))
+        });
+        let victim = *slices(job).last().unwrap();
+        job.damage_store(|store| rot(store, victim));
+        job.run_until("the damage is found", |job| job.is_holding(entry));
+        job.run_for(ms(100));
+        job.kill_coordinator(0);
+        job.discard(entry);
+        assert!(job.ledger().damaged.is_empty());
+        job.start_all();
+        job.run_until("a new term begins", |job| job.has_logged("leading term 2"));
+        job.expect_within(ms(300), "the ledger has it", |job| job.ledger().damaged.contains(&victim));
+        job.release(puts);
+        job.run_steps(5);
+        assert!(is_whole(job));
+        (0..3).for_each(|host| job.lose_disk(host));
+        job.settle();
+    });
+}
+
+/// The hosts are lost, and a slice of the snapshot then rots or can't be read, while every listing shows it.
+fn spoil_an_idle_job(job: &mut Script, is_unreadable: bool) {
+    (0..3).for_each(|host| job.lose_disk(host));
+    job.run_for(secs(5));
+    let victim = *slices(job).last().unwrap();
+    if is_unreadable { job.make_unreadable(victim) } else { job.damage_store(|store| rot(store, victim)) }
+}
+
+#[test]
+fn a_dry_run_does_not_vouch_for_data_that_cannot_be_read() {
+    for is_unreadable in [false, true] {
+        Setup { store: true, ..Setup::default() }.play(|job| {
+            spoil_an_idle_job(job, is_unreadable);
+            let url = job.new_store().url();
+            let answer = job.ask_what_changing_store_loses(Some(url));
+            assert!(matches!(&answer, Answer::Refused(why) if why.contains("has lost data")), "{answer:?}");
+        });
+    }
+}
+
+#[test]
+fn keep_reads_the_last_step_of_a_stopped_job_each_time() {
+    for is_unreadable in [false, true] {
+        Setup { store: true, ..Setup::default() }.play(|job| {
+            job.command(Command::Stop);
+            job.run_until("a host has left", |job| !job.is_running(0));
+            job.begin_keep();
+            let step = job.await_keep();
+            spoil_an_idle_job(job, is_unreadable);
+            assert!(matches!(job.ask(Command::Keep(None)), Answer::Keeping(chosen) if chosen == step));
+            let mut answers = (0..100).map(|_| {
+                job.run_for(ms(200));
+                job.ask(Command::Keep(Some(step)))
+            });
+            let answer = answers.find(|answer| !matches!(answer, Answer::Waiting(_)));
+            assert!(matches!(&answer, Some(Answer::Refused(why)) if why.contains("lost or damaged")), "{answer:?}");
+            assert!(job.status().kept.is_empty());
         });
     }
 }

@@ -5,5 +5,6 @@ pub mod early_leavers;
 pub mod final_snapshot;
 pub mod finish;
 pub mod last_snapshot;
+pub mod leavers;
 mod store_verdict;
 pub mod wind_down;

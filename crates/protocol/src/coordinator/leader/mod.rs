@@ -160,13 +160,14 @@ impl Leader {
                 if let Some(digests) = beat.archive_digests.take() {
                     self.archive_copies.handle_digests(host, digests);
                 }
-                let ages = beat.ages.take();
+                let (ages, damaged) = (beat.ages.take(), std::mem::take(&mut beat.damaged));
                 self.detector.handle_beat(cx.now, &cx.job.membership, host, &peer.beat, &beat);
                 peer.take_heartbeat(cx.now, *beat, cx.committed.step);
                 if let Some(ages) = ages {
                     cx.ages.merge(ages);
                     cx.follow_ages();
                 }
+                self.durability.handle_earlier_damage(cx, &damaged);
                 self.durability.discard_abandoned(cx, host, &self.snapshots);
             }
             ToLeader::Scalars(reports) => self.timing.scalars.handle_reports(&reports),

@@ -283,7 +283,7 @@ impl Admission {
         }
         self.detained.take_if(|(step, _)| *step != job.agreed);
         let (_, since) = *self.detained.get_or_insert((job.agreed, cx.now));
-        let is_excused = is_keeping && cx.since(since) < crate::notice::PATIENCE_FOR_KEPT_STEP;
+        let is_excused = is_keeping && cx.since(since) < crate::notice::LONGEST_HOLDUP;
         (cx.since(since) >= crate::notice::patience(job) && !is_excused).then(|| {
             let reason = format!("{} had notice, and left a step that can't be saved", leave.len());
             let mut proposal = Proposal { changes: job.epoch(), reason, ..Proposal::default() };

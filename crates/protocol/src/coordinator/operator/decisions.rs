@@ -5,7 +5,8 @@ use super::view::{LeaderView, RoleView, View};
 use crate::commit::store_name;
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::store::change::how_to_give_up;
-use crate::coordinator::durability::{Protection, retention};
+use crate::coordinator::durability::store::verification::dry_run_that_reads;
+use crate::coordinator::durability::{Protection, kept, retention};
 use crate::coordinator::shared::decisions::{Filling, describe_earlier_loss};
 use crate::coordinator::shared::members;
 use crate::coordinator::{Context, Restart};
@@ -21,7 +22,8 @@ pub fn due_forecast(cx: &Context, leader: &LeaderView) -> Option<Forecast> {
     let dry_run = cx.decisions.current().filter(|it| it.is_dry_run)?;
     // A store that works is copied, and never given up.
     let is_safe = if dry_run.may_give_up_store() {
-        cx.own_store_trouble().is_none() && is_store_checked_for(cx, dry_run) && !is_store_beyond_repair(cx)
+        let is_read = dry_run_that_reads(cx).is_none_or(|it| leader.durability.verification().is_read_for(cx, it));
+        cx.own_store_trouble().is_none() && is_store_checked_for(cx, dry_run) && is_read
     } else {
         leader.has_all_it_needs(cx)
     };
@@ -36,7 +38,11 @@ pub fn handle_forecast_recorded(cx: &mut Context, forecast: &Forecast) {
         let report = if !forecast.loss.kept_steps_at_risk.is_empty() {
             format!("The job's newest state can be reached where it is.{}", forecast.loss.describe_kept_steps())
         } else if dry_run.may_give_up_store() {
-            "Nothing would be given up, since the job's data can be reached where it is.".into()
+            let unread = match kept::older(&cx.committed).next().and(cx.committed.store.as_ref()) {
+                Some(_) => " Its older kept steps are listed there, and the move reads them.",
+                None => "",
+            };
+            format!("Nothing would be given up, since the job's data can be reached where it is.{unread}")
         } else {
             nothing_is_lost(cx)
         };
@@ -180,7 +186,7 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
     let is_whole = leader.is_some_and(|leader| leader.has_all_it_needs(cx));
     let is_store_failing = cx.own_store_trouble().is_some();
     let is_store_lost = cx.config.store.as_ref().is_some_and(|url| cx.store_calls.is_lost(cx.now, url));
-    let mut awaited = "the leader";
+    let mut awaited = if dry_run_that_reads(cx).is_some() { "a read of the job's data" } else { "the leader" };
     let is_ours = |url: &str| Some(store_name(url)) == cx.job.commit.store;
     // The options may name the server, so a URL that lacks them is another place too.
     let our_options = cx.config.store.as_deref().and_then(options_of);

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use super::view::LeaderView;
+use crate::Step;
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::coordinator::durability::kept::scrub::awaits_absent_disks;
 use crate::coordinator::shared::fleet::Peer;
 use crate::coordinator::shared::names::some_of;
 use crate::message::{Rest, Roster};
@@ -16,10 +18,17 @@ const LONG_OUTSIDE: Duration = ms(600_000);
 pub fn warnings(cx: &Context, leader: &LeaderView) -> Vec<String> {
     let mut warnings = leader.retry_policy.failing_samples.warnings(&cx.job);
     warnings.extend(loopback_among_machines(cx));
-    let damaged = Vec::from_iter(leader.durability.all_damaged_kept_steps(cx).iter().map(ToString::to_string));
-    if let Some(steps) = some_of(damaged.iter().map(String::as_str)) {
-        let place = if cx.job.commit.store.is_some() { "the store lacks" } else { "the hosts that are here lack" };
-        warnings.push(format!("{place} part of the kept step {steps}, which only a host with a copy can bring back"));
+    let is_on_absent_disks = |step: &Step| {
+        cx.committed.store.is_none() || cx.committed.kept.of_step(*step).is_some_and(|it| awaits_absent_disks(cx, it))
+    };
+    let (on_disks, in_store): (Vec<_>, Vec<_>) =
+        leader.durability.all_damaged_kept_steps(cx).into_iter().partition(is_on_absent_disks);
+    for (place, damaged) in [("the hosts that are here lack", on_disks), ("the store lacks", in_store)] {
+        let damaged = Vec::from_iter(damaged.iter().map(ToString::to_string));
+        if let Some(steps) = some_of(damaged.iter().map(String::as_str)) {
+            warnings
+                .push(format!("{place} part of the kept step {steps}, which only a host with a copy can bring back"));
+        }
     }
     warnings.extend(long_outside_loops(cx));
     warnings.extend(partly_additive(cx));

@@ -12,7 +12,7 @@ use crate::loss::Forecast;
 use crate::message::{Answer, Decision, DecisionKind};
 
 /// The client repeats its command several times a second.
-const LAPSE: Duration = ms(3_000);
+pub const LAPSE: Duration = ms(3_000);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Filling {

@@ -40,7 +40,7 @@ pub const SWAP_AFTER: Duration = ms(60_000);
 pub const MOST_SWAP_DOUBLINGS: u32 = 8;
 /// How long a member with a notice may keep others waiting, even if the job can't go on without it. Its host then has the
 /// time to kill it and be out within 25 s.
-pub const AFTER_A_NOTICE: Duration = ms(12_000);
+pub const AFTER_A_NOTICE: Duration = crate::notice::LONGEST_HOLDUP;
 /// The least time that members whose loops have ended wait for the others.
 pub const AT_THE_END: Duration = ms(10_000);
 /// Stragglers and hosts with thin lines are let go if the job is this many times as quick without them.

@@ -3,7 +3,7 @@
 //! | an object's fault | ends with | a later leader learns of it from |
 //! | --- | --- | --- |
 //! | [`Fault::Lost`] | a repair, or a sound read | its own first listing or lookup, before which it commits nothing |
-//! | [`Fault::Damaged`] | a repair | the ledger, or a commit record if the ledger is lost |
+//! | [`Fault::Damaged`] | a repair | the ledger, a commit record if the ledger is lost, or the hosts if the ledger never had it |
 //! | [`Fault::Unreadable`], [`Fault::Inherited`] | a repair, or a sound read | the same |
 
 use std::collections::{BTreeMap, BTreeSet};

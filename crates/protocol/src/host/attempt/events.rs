@@ -20,7 +20,7 @@ impl Host {
         let (record, host) = (&self.cx.job, self.cx.id());
         let is_evicted = |&serial: &Serial| record.is_evicted(WorkerId { host, serial });
         let evicted: Vec<Serial> = self.workers.keys().copied().filter(is_evicted).collect();
-        self.for_workers(&evicted, Worker::give_notice);
+        self.for_workers(&evicted, Worker::dismiss);
         self.doubt_unchecked_states();
         self.supply.follow_record(&self.cx);
         self.catalogue.next_attempt();

@@ -11,7 +11,7 @@ use crate::host::{Context, Host};
 use crate::job_state::JobState;
 use crate::local::{Ending, ToWorker};
 use crate::message::{Holdup, Rest};
-use crate::{AttemptId, Serial, Step, Time};
+use crate::{AttemptId, Serial, Step, Time, notice};
 
 impl Worker {
     /// Whether its loop has ended at the job's newest step, of which the job's store or disks may have no snapshot.
@@ -136,8 +136,15 @@ impl Worker {
     /// Nor does it wait for ever for the steps that it has applied with `advance`.
     pub(super) fn end_stalled_flush(&mut self, cx: &mut Context, serial: Serial) {
         if !self.is_leaving() || !self.waits_for_commit() {
-            self.flush.handle_progress();
-        } else if self.flush.stall(cx.now) >= self.commit_patience(cx) {
+            return self.flush.handle_progress();
+        }
+        let stall = self.flush.stall(cx.now);
+        let is_over = if cx.may_have_last_steps() {
+            self.is_past_deadline(cx.now) && stall >= notice::STANDSTILL
+        } else {
+            self.is_past_deadline(cx.now) || stall >= self.commit_patience(cx)
+        };
+        if is_over {
             self.flush = Flush::None;
             cx.tell(serial, ToWorker::StopWaiting);
         }

@@ -88,19 +88,33 @@ fn location(record: &CommitRecord, slice: Portion) -> Option<Location> {
 
 /// The slices of a snapshot that the ledger or the commit record remembers as damaged in the store.
 pub fn remembered_faults(cx: &Context, snapshot: &Manifest) -> Vec<Portion> {
-    let damaged = Vec::from_iter(cx.job.damaged.union(&cx.job.commit.damaged).filter(|it| it.id == snapshot.id));
-    if damaged.is_empty() || cx.job.commit.store.is_none() {
+    let damaged = cx.job.damaged.union(&cx.job.commit.damaged).filter(|_| cx.job.commit.store.is_some());
+    slices_in(snapshot, damaged)
+}
+
+/// The slices of a snapshot that are among these objects.
+pub fn slices_in<'a>(snapshot: &Manifest, objects: impl IntoIterator<Item = &'a ObjectName>) -> Vec<Portion> {
+    let objects = Vec::from_iter(objects.into_iter().filter(|it| it.id == snapshot.id));
+    if objects.is_empty() {
         return Vec::new();
     }
-    let slices = snapshot.locations().filter(|slice| damaged.contains(&&slice.object));
+    let slices = snapshot.locations().filter(|slice| objects.contains(&&slice.object));
     slices.map(|slice| Portion { snapshot: snapshot.id, index: slice.key.index }).collect()
 }
 
-/// Whether a snapshot is from before a move, and the hosts that are here have written all of it to their disks.
+/// Whether a snapshot was saved before the job moved to its store.
+fn is_from_before_move(record: &CommitRecord, snapshot: &Manifest) -> bool {
+    record.store.is_some() && (record.last_loss..record.id.generation).contains(&snapshot.owner.generation)
+}
+
+/// Whether it was, and the hosts that are here have written all of it to their disks.
 fn is_carried_by_disks(cx: &Context, snapshot: &Manifest) -> bool {
-    let record = &cx.committed;
-    let has_moved = (record.last_loss..record.id.generation).contains(&snapshot.owner.generation);
-    record.store.is_some() && has_moved && Counting::Heard.has_snapshot(cx, snapshot)
+    is_from_before_move(&cx.committed, snapshot) && Counting::Heard.has_snapshot(cx, snapshot)
+}
+
+/// Whether it was, and only hosts that are away have some part of it.
+pub fn awaits_absent_disks(cx: &Context, snapshot: &Manifest) -> bool {
+    is_from_before_move(&cx.committed, snapshot) && !Counting::Heard.has_snapshot(cx, snapshot)
 }
 
 impl KeptScrub {
@@ -112,7 +126,12 @@ impl KeptScrub {
 
     /// Takes over the damage that an earlier leader found, or this one while the snapshot was the newest. It is read again.
     pub fn inherit(&mut self, cx: &Context, kept: &Manifest) {
-        for slice in remembered_faults(cx, kept) {
+        self.doubt(remembered_faults(cx, kept));
+    }
+
+    /// These slices count as damaged until they have been read again.
+    pub fn doubt(&mut self, slices: Vec<Portion>) {
+        for slice in slices {
             self.faults.insert(slice, Fault::default());
             self.suspects.insert(slice);
         }

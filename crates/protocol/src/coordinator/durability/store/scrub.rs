@@ -15,12 +15,14 @@ use super::verification::{self, Verification};
 use crate::Time;
 use crate::clock::ms;
 use crate::commit::CommitRecord;
-use crate::coordinator::durability::kept::scrub::KeptScrub;
+use crate::coordinator::durability::kept;
+use crate::coordinator::durability::kept::scrub::{KeptScrub, slices_in};
 use crate::coordinator::durability::piece_map::is_only_on_disks;
 use crate::coordinator::shared::store_calls::Answered;
 use crate::coordinator::shared::store_health::{Fault, ListingStart};
 use crate::coordinator::{Context, Restart, StoreAnswer, StoreRequest};
 use crate::job_state::Body;
+use crate::message::ToHost;
 use crate::piece::ObjectName;
 
 const LIST_EVERY: Duration = ms(2_000);
@@ -47,6 +49,8 @@ pub struct Scrub {
     fence_errors: u32,
     /// The read of another record that follows such an error.
     other_read: Option<u64>,
+    /// The damage that the hosts were last told of.
+    announced: BTreeSet<ObjectName>,
 }
 
 impl Scrub {
@@ -64,6 +68,7 @@ impl Scrub {
             fence_read: cx.now,
             fence_errors: 0,
             other_read: None,
+            announced: BTreeSet::new(),
         }
     }
 
@@ -140,6 +145,20 @@ impl Scrub {
             }
             _ => {}
         }
+        let damaged = hidden_damage(cx, &self.kept);
+        if damaged != self.announced {
+            cx.send_to_all(ToHost::Damaged(damaged.clone()));
+            self.announced = damaged;
+        }
+    }
+
+    /// These objects count as damaged until they have been read again, like those that the ledger names.
+    pub fn handle_earlier_damage(&mut self, cx: &mut Context, damaged: &[ObjectName]) {
+        let needed = cx.job.commit.needed().map(|piece| piece.object).filter(|object| damaged.contains(object));
+        cx.store_health.report(cx.now, needed, Fault::Inherited);
+        for kept in kept::older(&cx.job.commit) {
+            self.kept.doubt(slices_in(kept, damaged));
+        }
     }
 
     /// A host may write to the store only once it has read the fence, so one that can't be read must be replaced.
@@ -164,10 +183,14 @@ impl Scrub {
     }
 }
 
+/// The objects with faults that a later leader's listing would not show.
+fn hidden_damage(cx: &Context, kept: &KeptScrub) -> BTreeSet<ObjectName> {
+    cx.store_health.to_remember().into_iter().chain(kept.to_remember(cx)).collect()
+}
+
 /// The entry that brings the ledger's list of damaged objects up to date. Faults are logged only once it is.
 pub fn record_faults(cx: &mut Context, kept: &KeptScrub) -> Option<Body> {
-    let mut damaged = cx.store_health.to_remember();
-    damaged.extend(kept.to_remember(cx));
+    let damaged = hidden_damage(cx, kept);
     if damaged != cx.job.damaged {
         return Some(Body::Damaged(damaged));
     }

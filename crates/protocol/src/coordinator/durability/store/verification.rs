@@ -1,7 +1,7 @@
-//! Verifying the store for the last hosts of a job, before they take their disks away.
+//! Verifying the store: for the last hosts of a job, before they take their disks away, and for a command that vouches for it.
 //!
-//! Only requests that began after a host's goodbye count for that host, since its programs may have run for hours after
-//! the last step. A request that fails shows nothing, and is repeated. `ending/store_verdict.rs` says how long hosts wait.
+//! Only requests that began after a command count for it. The same goes for a host's goodbye, since its programs may have run
+//! for hours after the last step. A request that fails shows nothing, and is repeated. `ending/store_verdict.rs` says how long hosts wait.
 //!
 //! | the job | what is verified |
 //! | --- | --- |
@@ -13,13 +13,15 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::scrub_reads::{Outcome, Read};
-use crate::Time;
 use crate::clock::ms;
 use crate::commit::RecordId;
 use crate::coordinator::durability::kept;
+use crate::coordinator::shared::decisions::LAPSE;
+use crate::coordinator::shared::members;
 use crate::coordinator::shared::store_health::Fault;
 use crate::coordinator::{Context, StoreAnswer, StoreRequest};
 use crate::piece::ObjectName;
+use crate::{Step, Time};
 
 /// One connection to a bucket gives about 85 MB/s, so these fill a line of 20 Gbit/s.
 const READS_AT_ONCE: usize = 32;
@@ -74,6 +76,27 @@ pub fn time_to_list_kept_steps(cx: &Context) -> Duration {
     }
 }
 
+/// A command that waits for every needed object to be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Asker {
+    Keep(Step),
+    /// With the decision's id.
+    DryRun(u64),
+}
+
+/// A dry run of `instep store`, unless members have the state. Those would save it anew if the store lacked it.
+pub fn dry_run_that_reads(cx: &Context) -> Option<Asker> {
+    let dry_run = cx.decisions.current().filter(|it| it.is_dry_run && it.may_give_up_store())?;
+    (cx.job.commit.store.is_some() && !members::has_state(cx)).then_some(Asker::DryRun(dry_run.id))
+}
+
+/// When such a command first asked, and when it last did.
+#[derive(Clone, Copy, Debug)]
+struct Asked {
+    first: Time,
+    last: Time,
+}
+
 /// A read of the newest commit record.
 #[derive(Clone, Copy, Debug)]
 struct RecordRead {
@@ -93,7 +116,8 @@ struct Checked {
 
 #[derive(Clone, Debug, Default)]
 pub struct Verification {
-    /// The objects that are needed by the committed record with this id. It is `None` while no host waits for them.
+    askers: BTreeMap<Asker, Asked>,
+    /// The objects that are needed by the committed record with this id. It is `None` while nobody waits for them.
     record: Option<RecordId>,
     objects: BTreeMap<ObjectName, Checked>,
     /// Those that are yet to be read in this pass.
@@ -109,12 +133,33 @@ pub struct Verification {
 impl Verification {
     /// Whether requests that began at `since` or later have shown the store to be whole.
     pub fn has_passed(&self, cx: &Context, depth: Depth, since: Time) -> bool {
-        let is_read = || {
-            self.record == Some(cx.committed.id)
-                && self.record_sound_at >= Some(since)
-                && self.objects.values().all(|object| object.sound_at >= Some(since))
-        };
-        cx.store_health.is_sound() && is_listed_since(cx, since) && (depth == Depth::Listing || is_read())
+        let is_deep_enough = depth == Depth::Listing || self.is_read_since(cx, since);
+        cx.store_health.is_sound() && is_listed_since(cx, since) && is_deep_enough
+    }
+
+    fn is_read_since(&self, cx: &Context, since: Time) -> bool {
+        self.record == Some(cx.committed.id)
+            && self.record_sound_at >= Some(since)
+            && self.objects.values().all(|object| object.sound_at >= Some(since))
+    }
+
+    /// Has everything read for this command, for as long as it keeps asking.
+    pub fn ask(&mut self, now: Time, asker: Asker) {
+        self.askers.entry(asker).or_insert(Asked { first: now, last: now }).last = now;
+    }
+
+    /// What has been read for this command so far does not count for the next one like it.
+    pub fn forget(&mut self, asker: Asker) {
+        self.askers.remove(&asker);
+    }
+
+    pub fn is_asked_by(&self, asker: Asker) -> bool {
+        self.askers.contains_key(&asker)
+    }
+
+    /// Whether every needed object has been read since this command first asked.
+    pub fn is_read_for(&self, cx: &Context, asker: Asker) -> bool {
+        !cx.store_health.has_faults() && self.askers.get(&asker).is_some_and(|it| self.is_read_since(cx, it.first))
     }
 
     /// When an object was last found sound.
@@ -149,7 +194,9 @@ impl Verification {
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context, url: &str) {
-        let Some(since) = last_goodbye(cx).filter(|_| Depth::of(cx) == Some(Depth::Everything)) else {
+        self.askers.retain(|_, asked| cx.since(asked.last) <= LAPSE);
+        let goodbye = last_goodbye(cx).filter(|_| Depth::of(cx) == Some(Depth::Everything));
+        let Some(since) = self.askers.values().map(|asked| asked.first).chain(goodbye).max() else {
             (self.record, self.objects, self.queued) = Default::default();
             return;
         };
