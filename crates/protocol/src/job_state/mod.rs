@@ -7,6 +7,7 @@ mod apply;
 mod dealing;
 mod entry;
 mod farewell_hashes;
+mod left_alone;
 mod overtaken;
 mod results;
 mod trial;

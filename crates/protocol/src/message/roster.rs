@@ -55,6 +55,8 @@ pub struct Roster {
     pub replay_limit: Option<ReplayLimit>,
     /// How far the last replay got that ended in an error of `apply`, even if no other has.
     pub failed_replay: Option<ReplayLimit>,
+    /// A worker's last two replays have failed a saved hash.
+    pub fails_replays: bool,
     /// Learners that have caught up.
     pub candidates: Vec<Member>,
     /// The job's last step, if the host knows that the job has finished or is deserted. Its candidates then have that step.

@@ -195,4 +195,6 @@ pub enum ToHost {
     /// A member that is not leaving has every step that this host's workers have. Repeated twice a second while that holds, to
     /// hosts that have a notice or a worker that waits for a commit. See [`crate::notice`].
     MemberStays,
+    /// This worker was the only member, and must load the state anew to show that its steps can be replayed.
+    Replay(Serial),
 }

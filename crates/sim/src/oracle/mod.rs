@@ -32,7 +32,7 @@ use instep_protocol::local::AttemptStart;
 use instep_protocol::mismatch::Mismatch;
 use instep_protocol::piece::ObjectName;
 use instep_protocol::saved::Manifest;
-use instep_protocol::{AttemptId, Epoch, JobId, Step, WorkerId};
+use instep_protocol::{AttemptId, Epoch, HostId, JobId, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::copies::Copies;
@@ -104,6 +104,8 @@ pub struct Oracle {
     pub steps_given_up: u64,
     /// A worker's state has indeed been wrong three times, so its host gives it up.
     pub has_given_a_worker_up: bool,
+    /// The hosts with a worker that has found two replays wrong, and whether a lone member has since replayed for each.
+    pub objectors: BTreeMap<HostId, bool>,
     /// The steps that some worker has indeed applied wrongly.
     pub wrongly_applied: BTreeSet<Step>,
     /// The job has two histories, for this reason that no design could have avoided.

@@ -86,7 +86,7 @@ impl Budgets {
         self.room_for_results = members.filter_map(room).min();
         self.strict_room = cx.fleet.iter().filter(|peer| peer.beat.budget.memory.is_some()).filter_map(room).min();
 
-        let has_no_log = cx.config.save == SaveMode::Snapshots || cx.save_interval().is_some();
+        let has_no_log = cx.config.save == SaveMode::Snapshots || cx.usual_save_interval().is_some();
         let saving = Saving { has_store: cx.config.store.is_some(), has_no_log };
         let shortfall = |peer: &Peer| Some((peer.info().id, peer.beat.budget.shortfall(sizes(peer)?, saving)?));
         let before = std::mem::take(&mut self.refused);

@@ -4,6 +4,7 @@ pub mod archive_copies;
 pub mod changed_state;
 mod first_state;
 pub mod healing;
+pub mod lone_member;
 mod lone_replay;
 pub mod newest_hash;
 pub mod replays;

@@ -75,6 +75,9 @@ impl Leader {
         if let Some(body) = self.durability.reserve_copies.due_entry(cx) {
             return Some(body);
         }
+        if let Some(proposal) = self.lone_member.decide(cx) {
+            return Some(Body::Propose(proposal));
+        }
         if let Some(body) = self.replays.decide(cx) {
             return Some(body);
         }

@@ -14,6 +14,7 @@ use super::ending::finish;
 use super::ending::last_snapshot::LastSnapshot;
 use super::integrity::archive_copies::ArchiveCopies;
 use super::integrity::changed_state::ChangedState;
+use super::integrity::lone_member::LoneMember;
 use super::integrity::newest_hash::newest_hash;
 use super::integrity::replays::Replays;
 use super::integrity::result_hash::ResultHashes;
@@ -62,6 +63,7 @@ pub struct Leader {
     /// What [`crate::job_state::JobState::must_replay`] said after the last entry.
     must_replay: bool,
     pub replays: Replays,
+    lone_member: LoneMember,
     pub detector: FailureDetector,
     thin_lines: ThinLines,
     pub retry_policy: RetryPolicy,
@@ -99,6 +101,7 @@ impl Leader {
             changed_state: ChangedState::default(),
             must_replay: cx.job.must_replay(),
             replays: Replays::default(),
+            lone_member: LoneMember::default(),
             retry_policy: RetryPolicy::default(),
             admission: Admission::default(),
             joining: Joining::default(),
@@ -175,6 +178,7 @@ impl Leader {
             ToLeader::Roster(roster) => {
                 self.detector.handle_woken(cx.now, host, &peer.wake_candidates(&roster));
                 self.replays.handle_roster(host, &roster);
+                let fails_replays = roster.fails_replays;
                 let changed_after = roster.changed_state_after;
                 let is_program_wrong = roster.wrong_program_after == changed_after;
                 let before = peer.roster.as_ref().map(|it| it.join_requests).unwrap_or_default();
@@ -185,6 +189,9 @@ impl Leader {
                 // An embedded coordinator shares the host's log.
                 if let Some(why) = refusal.filter(|why| cx.remember_refusal(host, why) && !cx.config.embedded) {
                     cx.note(format!("a worker on {} could not join: {}", cx.fleet.name(host), printable(&why)));
+                }
+                if fails_replays {
+                    self.lone_member.handle_failed_replays(cx, host);
                 }
                 self.joining.handle_requests(cx, host, before, requests);
                 if let Some(attempt) = changed_after {

@@ -95,7 +95,7 @@ pub fn status(cx: &Context, view: &View) -> Status {
         removals_by_cause: view.removals.by_cause.clone(),
         scalars: leader.map(|leader| leader.timing.scalars.recent(&job.history)).unwrap_or_default(),
         commit_lag_ms: age_ms(cx.ages.commit_lag()),
-        save_interval_ms: cx.save_interval().unwrap_or_default().as_millis() as u64,
+        save_interval_ms: cx.usual_save_interval().unwrap_or_default().as_millis() as u64,
         network: NetworkCounts::default(),
         steps: leader.iter().flat_map(|leader| leader.timing.steps.iter().cloned()).collect(),
     }

@@ -79,8 +79,13 @@ impl Context {
         if self.config.store.is_some() { Sink::Store } else { Sink::Disk }
     }
 
-    /// `--save-every`, while the job has a store.
+    /// The interval at which snapshots commit steps in place of a log, if they do so now.
     pub fn save_interval(&self) -> Option<Duration> {
+        self.usual_save_interval().filter(|_| !self.job.holds_lone_steps())
+    }
+
+    /// `--save-every`, while the job has a store.
+    pub fn usual_save_interval(&self) -> Option<Duration> {
         match self.config.save {
             SaveMode::Every(interval) if self.config.store.is_some() => Some(interval),
             _ => None,

@@ -45,6 +45,8 @@ pub struct StateChecks {
     /// The furthest that a replay was right, of those that were compared at every step and then failed.
     replay_limit: Option<ReplayLimit>,
     drifts: u32,
+    /// How many replays have failed since it last took part in a step.
+    failed_replays: u32,
     tie: Option<Tie>,
 }
 
@@ -116,7 +118,7 @@ impl StateChecks {
     /// The worker is given a step that it took part in.
     pub fn handle_took_part(&mut self) {
         (self.compared, self.verification, self.left_to_leader) = (None, None, None);
-        (self.is_deferred, self.has_replayed) = (false, false);
+        (self.is_deferred, self.has_replayed, self.failed_replays) = (false, false, 0);
     }
 
     pub fn has_replayed(&self) -> bool {
@@ -232,10 +234,16 @@ impl StateChecks {
 
     /// The worker has found its state wrong, after it had got to step `reached` of `record`.
     pub fn handle_failed_replay(&mut self, record: &CommitRecord, reached: Step) {
+        self.failed_replays += u32::from(self.has_replayed);
         let is_further = self.replay_limit.is_none_or(|limit| !limit.applies_to(record) || limit.step < reached);
         if self.has_replayed && !self.has_skipped && is_further {
             self.replay_limit = Some(ReplayLimit::new(record, reached));
         }
+    }
+
+    /// One failure may be a flipped bit of its own.
+    pub fn fails_replays(&self) -> bool {
+        self.failed_replays >= 2
     }
 
     /// How far the worker can replay the log, once it has been given up.

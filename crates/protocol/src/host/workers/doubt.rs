@@ -149,6 +149,15 @@ impl Host {
         }
     }
 
+    /// Nothing counts against the worker unless its replay fails.
+    pub(in crate::host) fn handle_replay_order(&mut self, serial: Serial) {
+        if let Some(worker) = self.workers.get_mut(&serial).filter(|worker| worker.may_be_judged()) {
+            worker.handle_tie(self.cx.job.agreed, None);
+            self.cx.tell(serial, ToWorker::Unconfirmed);
+            self.cx.tell(serial, ToWorker::Drifted);
+        }
+    }
+
     /// A learner that nothing can check any more is to load the state again, since it may have drifted unnoticed.
     pub(in crate::host) fn doubt_unchecked_states(&mut self) {
         for worker in self.workers.values_mut().filter(|worker| worker.is_beyond_checking(&self.cx)) {

@@ -305,6 +305,9 @@ impl BySnapshot {
     pub fn status(&self, cx: &Context) -> Saving {
         let reason = match (cx.config.save, self.last_sample) {
             _ if let Some(interval) = cx.save_interval() => format!("--save-every is {} s", interval.as_secs_f64()),
+            _ if cx.usual_save_interval().is_some() && !self.is_chosen(cx) => {
+                "one member is left, and only a replay can check its steps".into()
+            }
             _ if has_no_log(cx) => "the last leader had --save-every".into(),
             (SaveMode::Log, _) => "--save is `log`".into(),
             _ if !is_possible(cx) => "the job has yet to save a snapshot".into(),
