@@ -22,3 +22,5 @@ An evicted worker has nobody about to kill it, so only its `timeout` ends its wa
 
 ## What failed
 The first version let a host with a last copy on its disk linger for its usual 13 s after its workers. With workers that now stayed 20 s, two scripts without a store saw it leave 30 s after its notice. Past the deadline a host now lingers for 3 s, unless a leader holds it for a copy or it hears none.
+
+It also gave a worker whose last step had outlasted the deadline no time at all for that step's commit, which tests/test_hung_worker.py showed. Every wait now lasts 3 s at least.

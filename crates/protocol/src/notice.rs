@@ -24,7 +24,10 @@ pub const STANDSTILL: Duration = crate::transfer::STALL.saturating_add(ms(2_000)
 /// written. Its host then has the time to end it by the deadline.
 pub const LONGEST_HOLDUP: Duration = DEADLINE.saturating_sub(ms(8_000));
 
+/// A worker waits this long for a commit in any case.
+pub const LEAST_PATIENCE: Duration = ms(3_000);
+
 /// A few seconds, or three steps' time if that is longer.
 pub fn patience(job: &JobState) -> Duration {
-    ms(3_000).max(ms(job.typical_ms.into()) * 3)
+    LEAST_PATIENCE.max(ms(job.typical_ms.into()) * 3)
 }

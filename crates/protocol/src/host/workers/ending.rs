@@ -136,13 +136,17 @@ impl Worker {
     /// Nor does it wait for ever for the steps that it has applied with `advance`.
     pub(super) fn end_stalled_flush(&mut self, cx: &mut Context, serial: Serial) {
         if !self.is_leaving() || !self.waits_for_commit() {
+            self.flushing_since = None;
             return self.flush.handle_progress();
         }
-        let stall = self.flush.stall(cx.now);
+        let (stall, began) = (self.flush.stall(cx.now), *self.flushing_since.get_or_insert(cx.now));
+        // The last step itself may have lasted beyond the deadline.
+        let is_late = self.noticed.is_some_and(|at| cx.since(at) >= notice::DEADLINE)
+            && cx.since(began) >= notice::LEAST_PATIENCE;
         let is_over = if cx.may_have_last_steps() {
-            self.is_past_deadline(cx.now) && stall >= notice::STANDSTILL
+            is_late && stall >= notice::STANDSTILL
         } else {
-            self.is_past_deadline(cx.now) || stall >= self.commit_patience(cx)
+            is_late || stall >= self.commit_patience(cx)
         };
         if is_over {
             self.flush = Flush::None;
