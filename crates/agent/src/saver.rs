@@ -126,7 +126,7 @@ impl Uploader {
         self.data.spawn(async move {
             let outcome = match store {
                 Ok(it) => {
-                    traffic.with_retries(|| it.store.check(fence, probe)).await.map_err(|error| error.to_string())
+                    traffic.repeat(&it.store, || it.store.check(fence, probe)).await.map_err(|error| error.to_string())
                 }
                 Err(why) => Err(why),
             };
@@ -166,7 +166,7 @@ impl Destination {
         let counted = traffic.clone();
         let store = self.store.metered(move |bytes| counted.add_write(id, Flow::Store, bytes));
         let bodies = || pieces.iter().map(|piece| (piece.key, piece.bytes.clone())).collect();
-        if let Err(error) = traffic.with_retries(|| store.put(object, bodies())).await {
+        if let Err(error) = traffic.repeat(&store, || store.put(object, bodies())).await {
             let error = Failure::from(error);
             *lock(&self.last_failure) = Some(FailedPut { at: Instant::now(), error: error.clone() });
             return Err(error);
@@ -175,7 +175,7 @@ impl Destination {
         // Each run of bytes that comes back shows that the write is getting on, but they have been counted already.
         let counted = traffic.clone();
         let store = self.store.metered(move |_| counted.add_write(id, Flow::Store, 1));
-        traffic.with_retries(|| store.read_back(object, bodies())).await?;
+        traffic.repeat(&store, || store.read_back(object, bodies())).await?;
         if pieces.iter().all(|piece| piece.hash.is_none()) {
             return Ok(());
         }
