@@ -1,6 +1,7 @@
 """One member's `apply` goes wrong in a part of the state that only others hash, and those others are then lost."""
 
 import os
+import time
 
 import numpy as np
 import pytest
@@ -77,3 +78,40 @@ def test_survivors_with_a_large_state_that_has_drifted_load_it_again(cluster, wo
     host = cluster.host(drift_as_the_others_die, workers, args, dir=cluster.dir / "job", patience=60)
     assert host.wait() == 0
     assert [each.is_right for each in cluster.events("went on")] == [True] * survivors
+
+
+def drift_when_left_alone():
+    """The last member's `apply` goes wrong once, thirty steps after the other has gone."""
+    state, steps_alone = {"w": np.zeros(4)}, 0
+
+    def apply(update):
+        state["w"] += 1
+        if steps_alone == 30 and not update.replayed and first_to("drift"):
+            state["w"][2] += 1000
+            log("drifted", step=update.step)
+
+    with instep.join(state, apply, batch=1) as job:
+        had_company = False
+        for step in job.steps():
+            time.sleep(0.03)
+            is_alone = len(step.membership.members) == 1
+            had_company, steps_alone = had_company or not is_alone, steps_alone + (is_alone and had_company)
+            if step.advance():
+                log("applied", step=job.applied, is_right=bool((state["w"] == job.applied).all()))
+
+
+def test_a_lone_members_drift_stops_the_job_when_a_joiner_comes_and_recover_undoes_it(cluster):
+    cluster.coordinator(store=cluster.store(), save_every=1, patience=60)
+    survivor, other = (cluster.host(drift_when_left_alone) for _ in range(2))
+    cluster.wait_committed(cluster.wait_members(2)["agreed"] + 2)
+    other.terminate()
+    (drifted,) = cluster.wait_events("drifted")
+    cluster.wait_committed(drifted.step + 70)
+    joiner = cluster.host(drift_when_left_alone)
+    assert (joiner.wait(), survivor.wait()) == (1, 1)
+    cluster.wait_status(lambda status: "instep recover" in (status["waiting_for"] or ""), "the hint")
+    cluster.operate("recover", "--accept-data-loss")
+    cluster.forget(lambda event: event.event == "applied")
+    cluster.host(drift_when_left_alone)
+    first = cluster.wait_events("applied")[0]
+    assert first.step == drifted.step and first.is_right

@@ -28,7 +28,9 @@ fn its_steps_stay_in_the_log_until_a_second_member_has_come() {
             assert!(job.committed() > committed + 100);
             job.start_host(1);
             job.expect_within(secs(15), "there is a new snapshot", |job| job.snapshot() > snapshot);
-            assert_eq!(job.ledger().has_unlogged_steps() || job.ledger().commit.is_unlogged, save != SaveMode::Auto);
+            job.run_until_members(2);
+            job.run_for(secs(1));
+            assert_eq!(job.ledger().step(job.ledger().agreed).is_none_or(|it| it.is_unlogged), save != SaveMode::Auto);
         });
     }
 }

@@ -46,7 +46,8 @@ const GREATEST_AGE: Duration = ms(60_000);
 const USUAL_LOG_DESCRIPTION: usize = 64 << 10;
 /// Or when the log has this many segments. Each is an object to list and to fetch, however few bytes it has.
 const USUAL_SEGMENTS: usize = 512;
-/// The steps of a member that is left alone stay in the log up to this, which leaves room for those that come during a snapshot.
+/// The steps of a member that is left alone stay in the log up to these bounds, which leave room for those that come during a snapshot.
+const HELD_STEPS: u64 = 1_024;
 const HELD_LOG_DESCRIPTION: usize = MOST_LOG_DESCRIPTION / 4 * 3;
 /// The pause after a snapshot before one that repairs or replaces it.
 const BREATHER: Duration = ms(200);
@@ -250,7 +251,9 @@ impl Snapshots {
             || age >= GREATEST_AGE
             || protection.log_description >= USUAL_LOG_DESCRIPTION
             || cx.job.commit.log_since_snapshot().count() >= USUAL_SEGMENTS;
-        let is_put_off = cx.job.holds_lone_steps() && protection.log_description < HELD_LOG_DESCRIPTION;
+        let is_put_off = cx.job.holds_lone_steps()
+            && cx.job.commit.snapshot.as_ref().is_some_and(|it| cx.job.agreed.0.saturating_sub(it.step.0) < HELD_STEPS)
+            && protection.log_description < HELD_LOG_DESCRIPTION;
         // One that was given up is still due.
         let long = long && !cx.job.has_unlogged_steps() && !is_put_off;
         if long || cx.job.commit.replays_format_4() || self.failures > 0 || self.needs_repair(cx, protection) {
