@@ -111,7 +111,5 @@ def test_a_lone_members_drift_stops_the_job_when_a_joiner_comes_and_recover_undo
     assert (joiner.wait(), survivor.wait()) == (1, 1)
     cluster.wait_status(lambda status: "instep recover" in (status["waiting_for"] or ""), "the hint")
     cluster.operate("recover", "--accept-data-loss")
-    cluster.forget(lambda event: event.event == "applied")
-    cluster.host(drift_when_left_alone)
-    first = cluster.wait_events("applied")[0]
+    first = cluster.wait_events("applied", host=cluster.host(drift_when_left_alone).name)[0]
     assert first.step == drifted.step and first.is_right

@@ -184,17 +184,18 @@ def begin_differently(texts, seeds):
 
 # The arrays begin at a multiple of 64 bytes, so one of these lengths would put that between the two seeds' states.
 @pytest.mark.parametrize("length", [1, 17, 33, 49])
-def test_processes_may_begin_with_seeds_and_texts_of_their_own(cluster, length):
-    args = {"texts": ["a" * length, "b" * length], "seeds": [1, 2**64 - 1]}
+def test_processes_may_begin_with_seeds_of_their_own(cluster, length):
+    args = {"texts": ["a" * length] * 2, "seeds": [1, 2**64 - 1]}
     cluster.finish(cluster.host(begin_differently, args=args, processes=2, patience=300))
     assert [event.text for event in cluster.events("ended")] == ["a" * length] * 2
 
 
-def test_initial_states_of_different_sizes_are_refused(cluster):
-    args = {"texts": ["a", "b" * 100], "seeds": [0, 0]}
+@pytest.mark.parametrize("length", [1, 100])
+def test_initial_states_that_differ_are_refused(cluster, length):
+    args = {"texts": ["a", "b" * length], "seeds": [0, 0]}
     host = cluster.host(begin_differently, args=args, processes=2, patience=300)
     assert host.wait(200) != 0
-    assert "the initial states of processes 0 and 1 of this worker differ in `" in host.output()
+    assert 'the initial states of processes 0 and 1 of this worker differ in "extra/note/text"' in host.output()
 
 
 def drop_batch(by, sets_to_none, computes_another):
@@ -204,7 +205,9 @@ def drop_batch(by, sets_to_none, computes_another):
     with instep.torch.join(model, torch.optim.SGD(model.parameters(), 0.01), batch=1) as job:
         for step in job.steps(4):
             batch = torch.full((1, 4), step.samples[0] + 1.0)
-            model(batch).sum().backward()
+            loss = model(batch).sum()
+            if step.number != 3 or by:
+                loss.backward()
             if step.number == 3 and job.process in by:
                 model.zero_grad(sets_to_none)
             if computes_another:
@@ -213,17 +216,20 @@ def drop_batch(by, sets_to_none, computes_another):
                 log("advanced", step=step.number)
 
 
-@pytest.mark.parametrize(("by", "sets_to_none", "computes_another"), [([1], True, False), ([0], False, True)])
+@pytest.mark.parametrize(
+    ("by", "sets_to_none", "computes_another"), [([1], True, False), ([0], False, True), ([0, 1], False, False)]
+)
 def test_one_process_cannot_drop_a_batch_by_clearing_its_shards(cluster, by, sets_to_none, computes_another):
     args = {"by": by, "sets_to_none": sets_to_none, "computes_another": computes_another}
     host = cluster.host(drop_batch, args=args, processes=2, patience=300)
     assert host.wait(200) != 0
-    assert "call zero_grad() in all processes or in none" in host.output()
+    hint = "call zero_grad() in all processes or in none" if computes_another else "backward() out in all processes"
+    assert hint in host.output()
     assert not cluster.events("advanced", step=3)
 
 
 def test_all_processes_can_drop_a_batch(cluster):
-    args = {"by": [0, 1], "sets_to_none": False, "computes_another": False}
+    args = {"by": [], "sets_to_none": False, "computes_another": False}
     cluster.finish(cluster.host(drop_batch, args=args, processes=2, patience=300))
     assert len(cluster.events("advanced", step=4)) == 2
 

@@ -20,6 +20,7 @@
 //! | is in a job whose state is disputed | no |
 //! | is on a host with a notice, and a store or a member that stays has every agreed step | yes, since its machine is about to go anyway |
 //! | is no member | if the job has members |
+//! | is a member, and evaluates or loads the state | no, since nobody is removed for taking long there |
 //! | is a member, and some agreed step is not committed | no |
 //! | is a member | if another member has joined since it began to hang |
 //!
@@ -52,6 +53,8 @@ struct Situation {
     since_notice: Option<Duration>,
     is_blocked: bool,
     may_have_last_steps: bool,
+    /// The worker evaluates, or loads the state.
+    is_in_long_work: bool,
 }
 
 /// One worker's stay in one step.
@@ -72,12 +75,13 @@ impl HangWatch {
         host: &Host,
         serial: Serial,
         timeout: Duration,
+        is_in_long_work: bool,
         is_blocked: impl FnOnce() -> bool,
     ) -> Option<Duration> {
         let worker = WorkerId { host: host.cx.id(), serial };
         let (hears_leader, since_notice) = (host.has_live_leader(), host.time_since_notice());
         let (is_blocked, may_have_last_steps) = (since_notice.is_some() && is_blocked(), host.cx.may_have_last_steps());
-        let situation = Situation { hears_leader, since_notice, is_blocked, may_have_last_steps };
+        let situation = Situation { hears_leader, since_notice, is_blocked, may_have_last_steps, is_in_long_work };
         self.look_at(&host.cx.job, situation, worker, timeout)
     }
 
@@ -113,7 +117,7 @@ fn is_replaceable(job: &JobState, host: Situation, worker: WorkerId, members_at_
         return !job.membership.is_empty();
     }
     let has_another_joined = job.membership.workers().any(|it| it != worker && !members_at_start.contains(it));
-    job.pending.is_empty() && has_another_joined
+    !host.is_in_long_work && job.pending.is_empty() && has_another_joined
 }
 
 #[cfg(test)]
@@ -126,7 +130,13 @@ mod tests {
     fn killed_at(before: &str, rank: usize, after: &JobState, hears_leader: bool, timeout: u64) -> Option<u64> {
         let (mut watch, before, timeout) = (HangWatch::default(), record(before), Duration::from_secs(timeout));
         let worker = before.membership.workers().nth(rank).expect("it is a member");
-        let host = Situation { hears_leader, since_notice: None, is_blocked: false, may_have_last_steps: false };
+        let host = Situation {
+            hears_leader,
+            since_notice: None,
+            is_blocked: false,
+            may_have_last_steps: false,
+            is_in_long_work: false,
+        };
         watch.look_at(&before, host, worker, timeout);
         (0..2_000).find_map(|_| watch.look_at(after, host, worker, timeout)).map(|idle| idle.as_secs())
     }
@@ -135,6 +145,24 @@ mod tests {
     fn a_removed_worker_is_killed_after_its_timeout_and_never_within_a_pause() {
         let times = [1, 600, u64::MAX].map(|timeout| killed_at("AA", 1, &record("A"), true, timeout));
         assert_eq!(times, [Some(45), Some(600), None]);
+    }
+
+    #[test]
+    fn long_work_is_ended_only_once_the_job_has_removed_the_worker() {
+        let host = Situation {
+            hears_leader: true,
+            since_notice: None,
+            is_blocked: false,
+            may_have_last_steps: false,
+            is_in_long_work: true,
+        };
+        let (alone, timeout) = (record("A"), Duration::from_secs(60));
+        let (mut watch, first) = (HangWatch::default(), alone.membership.workers().next().expect("it is a member"));
+        watch.look_at(&alone, host, first, timeout);
+        assert!((0..2_000).all(|_| watch.look_at(&record("AA"), host, first, timeout).is_none()));
+        let removed = record("AA").membership.workers().nth(1).expect("it is a member");
+        let mut watch = HangWatch::default();
+        assert_eq!((0..2_000).find_map(|_| watch.look_at(&alone, host, removed, timeout)), Some(timeout));
     }
 
     #[test]
@@ -165,7 +193,8 @@ mod tests {
         (1..500).find(|second| {
             let since_notice = Some(Duration::from_secs(*second));
             let (is_blocked, may_have_last_steps) = (is_blocked_at(*second), !job.pending.is_empty());
-            let host = Situation { hears_leader, since_notice, is_blocked, may_have_last_steps };
+            let host =
+                Situation { hears_leader, since_notice, is_blocked, may_have_last_steps, is_in_long_work: false };
             watch.look_at(job, host, worker, Duration::from_secs(600)).is_some()
         })
     }

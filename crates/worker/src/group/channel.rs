@@ -205,7 +205,14 @@ impl Group {
         Self::within(Options::DEFAULT_TIMEOUT)
     }
 
-    pub(super) fn within(timeout: Duration) -> Result<Option<&'static Self>, Error> {
+    /// The same for a process that is about to join. From now on it waits at most this long for the others.
+    pub fn for_join(timeout: Duration) -> Result<Option<&'static Self>, Error> {
+        Ok(Self::within(timeout)?.inspect(|group| {
+            group.with_state(|state| (state.timeout, state.stage) = (timeout, Stage::BetweenSteps));
+        }))
+    }
+
+    fn within(timeout: Duration) -> Result<Option<&'static Self>, Error> {
         static CONNECTING: Mutex<()> = Mutex::new(());
         let _alone = CONNECTING.lock();
         if let Some(group) = GROUP.get() {
@@ -336,10 +343,6 @@ impl Group {
 
     pub(super) fn set_stage(&self, stage: Stage) {
         self.with_state(|state| state.stage = stage);
-    }
-
-    pub(super) fn set_timeout(&self, timeout: Duration) {
-        self.with_state(|state| state.timeout = timeout);
     }
 
     pub(super) fn members(&self) -> Arc<[String]> {
@@ -565,7 +568,7 @@ impl Group {
         self.tell(0, &framed(&(word, SentOutcome::Ok(payload))), &[])?;
         let (mut patience, mut own_error) = (self.patience(), None);
         let answer = loop {
-            match self.receive(&mut patience, || follower.resume_watch()).map(|(_, message)| message) {
+            match self.receive(&mut patience, || follower.prepare_for_users_code()).map(|(_, message)| message) {
                 Ok(FromHead::Release(standing, outcome)) => {
                     let outcome = outcome.map_err(|error| own_error.take().unwrap_or(error.into()));
                     break Ok(Answer { standing, outcome });
@@ -591,7 +594,7 @@ impl Group {
                 Err(error) => break Err(error),
             }
         };
-        follower.resume_watch();
+        follower.prepare_for_users_code();
         answer.map_err(|error| own_error.unwrap_or(error))
     }
 }
@@ -606,7 +609,7 @@ pub(super) trait Follower {
     fn pause_watch(&mut self) {}
 
     /// Called before any of the user's code runs, other than in an order.
-    fn resume_watch(&mut self) {}
+    fn prepare_for_users_code(&mut self) {}
 }
 
 struct Exchanging;

@@ -3,12 +3,12 @@
 import functools
 import itertools
 from collections.abc import Callable, Mapping, Sequence
-from typing import Any
+from typing import Any, Protocol
 
 import torch
 from torch.amp.grad_scaler import GradScaler
 
-from ..._arrays.tensors import Array
+from ..._arrays.tensors import Array, wait_for_device
 from ..._checks.local import Local
 from ..._checks.outside import Outside
 from ..._errors import UsageError
@@ -17,6 +17,7 @@ from ..._step import Step
 from .._attributes import Objects, hooks_of
 from .._checks import rehearsal
 from .._checks.constants import Constants
+from .._checks.first_values import check_processes_begin_alike
 from .._checks.guard import Guard
 from .._checks.unsaved_averages import Averages
 from .._devices import device_state
@@ -27,7 +28,7 @@ from .._groups.fsdp import Sharding
 from .._program.optimizers import Order, are_portable, is_stock
 from .._program.schedulers import check_all_are_saved, is_scheduler, step_scheduler
 from .._program.trees import by_name
-from .._program.wire import HOLDS_SCHEDULE, LEFT, LOCAL_STEPS, LOOP, UNCOMPILED, USED
+from .._program.wire import HOLDS_SCHEDULE, LEFT, LOCAL_STEPS, LOOP, SCHEDULE_ORIGIN, UNCOMPILED, USED
 from .._program.wrappers import Wrapper, without_accelerates_count
 from .._sampling.arguments import Sampling
 from .._state.arithmetic import Arithmetic, uncompiled
@@ -42,6 +43,14 @@ _OTHER_STRUCTURE = (
     "on_apply has added, removed or renamed {name} in the model, so no worker could load the state any more\n"
     "hint: register parametrizations, pruning masks and buffers before join(), and remove them after the job is closed"
 )
+
+
+class Counters(Protocol):
+    """A trainer's counts of steps and epochs, which are no part of the state, since they follow from the step."""
+
+    def count_for_optimizers(self, step: int) -> None: ...
+
+    def count_for_schedulers(self, step: int) -> None: ...
 
 
 class Training(Trained):
@@ -67,16 +76,19 @@ class Training(Trained):
         self.results = Results(self.parameters)
         self._instep_uploader = self.results.uploader
         self._on_apply = on_apply
+        self.counters: Counters | None = None
         self.local_steps: int | None = None
         """With how many local steps the job has taken its own, if any."""
+        self.schedule_origin: int | None = None
 
         self._names = self._tree.saved_names
+        self._runs_own_code = program.runs_own_code()
         self.sender = Sender()
         self.sampling = Sampling()
         is_fused = all(group.get("fused") for optimizer in optimizers for group in optimizer.param_groups)
         self._arithmetic = Arithmetic(
             self._device,
-            is_only_fused=is_fused and not program.runs_own_code(),
+            is_only_fused=is_fused and not self._runs_own_code,
             is_portable=are_portable(self._layers),
             may_draw=not self.sharding.spans_processes,
         )
@@ -85,13 +97,15 @@ class Training(Trained):
         """Whether the last step was an earlier release's, which ran whatever the program had compiled."""
         self.freezing = Freezing(self.parameters)
         self.state = self._make_state(program, start_step)
+        self._wait_for_devices()
 
         objects = self.state.objects
         check_gradients_are_not_held(self.parameters, objects.save().arrays)
         held = [it for path, it in (objects.outsiders | objects.at_join).items() if path.startswith("optimizer")]
         custom = [layer for layer in self._layers if not is_stock(layer)]
-        self._reads_a_clock = bool(custom) and rehearsal.can_read_a_clock(custom, held)
-        self._rehearsals = rehearsal.Rehearsals(self.state, model, self._device)
+        timed = rehearsal.code_with_a_clock(custom, held) if custom else set()
+        self._reads_a_clock = bool(timed)
+        self._rehearsals = rehearsal.Rehearsals(self.state, model, self._device, timed)
         self._fixed_roots = objects.outsiders | objects.owners | {"on_apply": on_apply}
         # Pruning makes a module's masked weight anew in every step.
         scratch = Local([*declared.items, *filter(None, [scaler]), *self._masked_names()])
@@ -128,7 +142,7 @@ class Training(Trained):
             ),
             local=program.local,
             start_step=start_step,
-            runs_own_code=program.runs_own_code(),
+            runs_own_code=self._runs_own_code,
         )
 
     def check_schedulers(self, local_optimizers: Sequence[Any] = (), local_schedulers: Sequence[Any] = ()) -> None:
@@ -147,6 +161,7 @@ class Training(Trained):
 
     def state_dict(self) -> dict[str, Any]:
         local = {"local_steps": self.local_steps} if self.local_steps else {}
+        local |= {} if self.schedule_origin is None else {"schedule_origin": self.schedule_origin}
         with self.leftovers.hidden():
             return self.state.state_dict() | local | self.sampling.state_entries() | self.freezing.state_entries()
 
@@ -155,14 +170,28 @@ class Training(Trained):
             self.state.load_state_dict(state)
         self.sampling.load_entries(state)
         self.freezing.load_entries(state)
-        self.local_steps = state.get("local_steps")
+        self.local_steps, self.schedule_origin = state.get("local_steps"), state.get("schedule_origin")
         # They were those of a step that is not this state's last, and that the job may have given up.
         self.grad_norm, self.skipped = None, False
         self._outside.note_load()
+        self._wait_for_devices()
         self.guard.remember()
+
+    def _wait_for_devices(self) -> None:
+        """The program's code may have left work on another stream, or a copy to the host, which no read waits for."""
+        for device in set(self.state.devices.of_parameters):
+            wait_for_device(device)
 
     def _instep_devices(self, arrays: Mapping[str, Array]) -> Mapping[str, torch.device]:
         return self.state.devices.in_snapshot(arrays)
+
+    def _instep_parameter_of(self, name: str) -> torch.Tensor | None:
+        number = self.state.devices.parameter_of(name)
+        return None if number is None else list(self.parameters.values())[number]
+
+    def _instep_check_processes_begin_alike(self) -> None:
+        with self.leftovers.hidden():
+            check_processes_begin_alike(self.state, self.model, is_sharded=self._instep_is_sharded)
 
     def _instep_explain_drift(self) -> str | None:
         return self.state.schedule_functions.explain_drift()
@@ -199,6 +228,8 @@ class Training(Trained):
                 self._apply_uncompiled(self, update)
 
     def _apply(self, update: Update) -> None:
+        if self.counters:
+            self.counters.count_for_optimizers(update.step)
         is_amended = self.state.begin_apply(update)
         if is_amended:
             self._outside.note_load()
@@ -216,6 +247,9 @@ class Training(Trained):
                     scaler.update()
                 with without_accelerates_count():
                     self._after_the_optimizers(update)
+                # Stock code keeps to the current stream, so the hash is prepared while the device is still busy.
+                if self._runs_own_code or self._hooks():
+                    self._wait_for_devices()
             if varying is not None:
                 raise rehearsal.not_repeatable(varying)
             if is_format_4:
@@ -234,6 +268,8 @@ class Training(Trained):
         self.sampling.apply(update)
         if LOCAL_STEPS in update:
             self.local_steps = update[LOCAL_STEPS].item()
+        if SCHEDULE_ORIGIN in update:
+            self.schedule_origin = update[SCHEDULE_ORIGIN].item()
         self.usage.passes.record(rows[3:])
         if self.state.is_format_4:
             self.state.format_4().begin_step(update.step, update[USED][1:3])
@@ -272,6 +308,8 @@ class Training(Trained):
                 raise wrapper.skipping_error(step)
 
     def _after_the_optimizers(self, update: Update) -> None:
+        if self.counters:
+            self.counters.count_for_schedulers(update.step)
         holds = update[HOLDS_SCHEDULE].tolist() if self.skipped and HOLDS_SCHEDULE in update else [False]
         for scheduler, is_held in zip(self._schedulers, itertools.cycle(holds)):
             if not is_held:
@@ -290,5 +328,7 @@ class Training(Trained):
 
     def _roots(self) -> dict[str, object]:
         """What a step can reach."""
-        hooks = [hook for layer in self._layers for hook in hooks_of(layer) if not isinstance(hook, Wrapper)]
-        return self._fixed_roots | {f"the optimizer's hook {index}": hook for index, hook in enumerate(hooks)}
+        return self._fixed_roots | {f"the optimizer's hook {index}": hook for index, hook in enumerate(self._hooks())}
+
+    def _hooks(self) -> list[object]:
+        return [hook for layer in self._layers for hook in hooks_of(layer) if not isinstance(hook, Wrapper)]
