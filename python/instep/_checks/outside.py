@@ -11,7 +11,6 @@ it. journal/closed-state.md has the reasons and the costs.
 import contextlib
 import functools
 import random
-import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any
@@ -19,6 +18,7 @@ from typing import Any
 import numpy as np
 
 from .._errors import changed_state
+from .._process.threads import has_other_threads
 from .._state.places import Footprint, Places, is_array
 from .._state.ties import containers_in
 from .aliases import Aliases
@@ -104,7 +104,7 @@ class Outside:
     def _set_roots(self, is_state: Callable[[Any], bool]) -> None:
         roots = self._roots() | self._subclassed
         # A library may draw from these without the program's naming them. So may a thread that loads data.
-        if not _has_other_threads():
+        if not has_other_threads():
             roots |= {"random": random, "numpy.random": np.random}
         self._reach.set_roots(roots, is_state)
 
@@ -209,7 +209,7 @@ class Outside:
         changes = [each for each in changes if id(each.holder) in reach.nodes and not self._is_in_the_state(each)]
         if change := next(unsaved(changes, self._saved), None):
             message = _CHANGED.format(step=step, name=reach.name(change.holder, change.part))
-            raise changed_state(message + _OTHER_THREAD * _has_other_threads())
+            raise changed_state(message + _OTHER_THREAD * has_other_threads())
         self._note_saved(changes)
 
     def _is_in_the_state(self, change: Change) -> bool:
@@ -231,11 +231,6 @@ class Outside:
         for value in stranded:
             if id(value) in names:
                 raise changed_state(_STRANDED.format(step=step, name=names[id(value)]))
-
-
-def _has_other_threads() -> bool:
-    """Of the program's."""
-    return sum(not thread.name.startswith("instep-") for thread in threading.enumerate()) > 1
 
 
 def _can_be_stored(value: Any) -> bool:
