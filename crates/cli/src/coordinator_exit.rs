@@ -12,6 +12,8 @@ use tokio::time::{Instant, sleep, timeout};
 const WORD_OF_A_NOTICE: Duration = Duration::from_secs(1);
 /// Schedulers kill after 30 s by default.
 const LONGEST_STAY: Duration = Duration::from_secs(25);
+/// A disk that hangs must not keep the process.
+const LAST_WRITE: Duration = Duration::from_secs(2);
 
 /// Returns once no host that has had a notice needs this coordinator.
 pub async fn see_hosts_out(shell: &EventSender) {
@@ -26,4 +28,5 @@ pub async fn see_hosts_out(shell: &EventSender) {
         }
     };
     timeout(LONGEST_STAY, stay).await.ok();
+    timeout(LAST_WRITE, shell.finish_log()).await.ok();
 }

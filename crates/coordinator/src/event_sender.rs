@@ -24,6 +24,8 @@ pub(crate) enum Event {
     EarlierRelease(std::net::IpAddr),
     Command(Command, oneshot::Sender<Answer>),
     Identify(oneshot::Sender<Identity>),
+    /// The sender is dropped once the log of the loss has every committed step.
+    FinishLog(mpsc::Sender<()>),
     Page(instep_storage::Page),
     Uptime(instep_protocol::coordinator::Uptime),
     Appended(bool),
@@ -51,6 +53,13 @@ impl EventSender {
         let (reply, identity) = oneshot::channel();
         self.post(Event::Identify(reply));
         identity.await.ok()
+    }
+
+    /// Returns once the log of the loss has all that this coordinator holds for it.
+    pub async fn finish_log(&self) {
+        let (sender, mut dropped) = mpsc::channel(1);
+        self.post(Event::FinishLog(sender));
+        dropped.recv().await;
     }
 
     pub async fn ask(&self, command: Command) -> Option<Answer> {

@@ -29,7 +29,7 @@ pub const KEPT_BY_HOST: usize = 4096;
 const KEPT_BY_LEADER: usize = 1 << 16;
 /// How many steps a status has.
 const RECENT: usize = 64;
-/// How long later reports wait for a missing one. A step may also have no scalars at all.
+/// How long a report waits for a missing one, from its arrival. A step may also have no scalars at all.
 pub const GAP_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -87,8 +87,8 @@ pub struct Collector {
     waiting: Reports,
     /// The newest that were released.
     released: VecDeque<Scalars>,
-    /// Since when the oldest that waits has been kept back by a gap.
-    gap_since: Option<Time>,
+    /// Since when a report of this step or a later one has waited, by ascending steps.
+    arrivals: VecDeque<(Step, Time)>,
 }
 
 impl Collector {
@@ -108,6 +108,10 @@ impl Collector {
         history: &VecDeque<EpochNote>,
         wait: Duration,
     ) -> Vec<StepScalars> {
+        let newest = self.waiting.0.last_key_value().map(|(step, _)| *step);
+        if newest > self.arrivals.back().map(|(step, _)| *step) {
+            self.arrivals.extend(newest.map(|step| (step, now)));
+        }
         let mut due = Vec::new();
         while let Some(oldest) = self.waiting.0.first_entry().filter(|oldest| *oldest.key() <= committed) {
             if oldest.get().is_given_up(history) {
@@ -115,14 +119,16 @@ impl Collector {
                 continue;
             }
             let is_next = self.released.back().is_some_and(|last| last.step.next() == *oldest.key());
-            if !is_next && now.saturating_sub(*self.gap_since.get_or_insert(now)) < wait {
-                return due;
+            let arrival = self.arrivals.get(self.arrivals.partition_point(|(step, _)| step < oldest.key()));
+            if !is_next && arrival.is_some_and(|(_, since)| now.saturating_sub(*since) < wait) {
+                break;
             }
             due.push(oldest.get().into());
             self.released.push_back(oldest.remove());
             self.released.drain(..self.released.len().saturating_sub(RECENT));
         }
-        self.gap_since = None;
+        let oldest = self.waiting.0.first_key_value().map(|(step, _)| *step);
+        self.arrivals.drain(..self.arrivals.partition_point(|(step, _)| oldest.is_none_or(|oldest| *step < oldest)));
         due
     }
 

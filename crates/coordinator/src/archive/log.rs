@@ -103,6 +103,14 @@ impl Log {
         self.append(&new)
     }
 
+    pub fn cut_after(&mut self, step: Step) -> io::Result<()> {
+        if self.last.step <= step {
+            return Ok(());
+        }
+        let end = self.bisect(|known| known.step > step)?;
+        self.truncate(end)
+    }
+
     /// The first page of the lines that follow `mark`, or the last.
     pub fn read_after(&self, mark: Mark, is_last_page: bool) -> io::Result<String> {
         if !self.last.follows(mark) {

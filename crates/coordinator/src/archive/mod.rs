@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 
-use instep_protocol::JobId;
+use instep_protocol::{JobId, Step};
 use tokio::sync::oneshot;
 
 use self::log::{Log, Mark};
@@ -41,6 +41,15 @@ impl Archive {
             files.unsynced_since.get_or_insert_with(Instant::now);
             files.with_log(job, |log| log.merge(&lines));
         });
+    }
+
+    /// The job stands at this step. After a restore its epochs repeat, so they don't show that later lines are void.
+    pub(crate) fn cut_after(&self, job: JobId, step: Step) {
+        self.post(move |files| _ = files.with_log(job, |log| log.cut_after(step)));
+    }
+
+    pub(crate) fn keep_until_written(&self, token: impl Send + 'static) {
+        self.post(move |_| drop(token));
     }
 
     pub(crate) async fn last(&self, job: JobId) -> Option<Mark> {

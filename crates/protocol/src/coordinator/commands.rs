@@ -73,12 +73,12 @@ impl Coordinator {
         explain::status(&self.cx, &self.view())
     }
 
-    /// The scalars of the steps that were committed since the last call, for the log.
-    pub fn take_committed_scalars(&mut self) -> Vec<crate::status::StepScalars> {
+    /// The scalars of the steps that were committed since the last call, for the log. After the last call, no gap will close.
+    pub fn take_committed_scalars(&mut self, is_last_call: bool) -> Vec<crate::status::StepScalars> {
         let Role::Leading(leader) = &mut self.role else { return Vec::new() };
         let Context { now, committed, job, config, .. } = &self.cx;
         // One host's reports are in order, and its coordinator may exit with it at any moment.
-        let wait = if config.embedded { Time::ZERO } else { crate::scalars::GAP_WAIT };
+        let wait = if config.embedded || is_last_call { Time::ZERO } else { crate::scalars::GAP_WAIT };
         leader.timing.scalars.release(*now, committed.step, &job.history, wait)
     }
 
