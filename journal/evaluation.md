@@ -14,6 +14,6 @@ This entry was written after the code. The options that were not chosen were rej
 | **The leader deals shares to whoever asks, and nothing is saved** | Chosen. It ends whoever is lost or has just joined. The table is in `coordinator/step/evaluations.rs`. |
 
 A joiner has missed earlier calls, so counting calls can't tell which are the same. They are matched by the step and by the lines that they come from, or by `name=`.
-The sums are added in the order of the items, so they don't depend on who computed a share. They pass through the leader, so they are limited to a mebibyte.
+The sums are added in the order of the items, so they don't depend on who computed a share, and only among [workers with one state](bugs/7003-drifted-member-enters-an-evaluation.md). They pass through the leader, so they are limited to a mebibyte.
 
 The scripts are in `crates/sim/tests/scripts/evaluation.rs`, and `tests/test_shared_evaluation.py` kills a worker in its share.

@@ -96,7 +96,6 @@ Independent testers reported these. Nobody has confirmed or traced them, and non
 - A cut of three hosts from three once removed five members. A thin link once cost 11.5 s without a receipt.
 - Under DiLoCo, a compiled evaluation of a layer that constrains its own weights may be refused.
 - A Lightning job with a sparse buffer in `local=` and an `on_train_batch_end` callback once did not end in 40 s.
-- A drifted member's share went into the sums of `job.evaluate`.
 - `LearningRateMonitor` lost two rows under faults, and a Trainer's fork that runs from another directory loses a relative best checkpoint.
 - TRL's GRPO may keep generations outside the state.
 - While kept steps filled a slow new store, hosts stayed for 78 s after a notice.

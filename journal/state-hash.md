@@ -18,7 +18,7 @@ as the whole, and a wrong joiner always met sound members.
 | a hash in each snapshot only | says nothing about the steps after it, which are the ones replayed |
 | a share each, by one member | a drifted member would spoil the saved hash, and every later replay would fail |
 | a share each, by two members, only every few steps | cheaper for small jobs, but the newest steps would have no hash |
-| a share each, by two members, in every step | chosen |
+| a share each, by two members, in every step | chosen, with [three from five hosts on](bugs/7201-stale-hosts-confirm-each-other.md) |
 
 The sum goes into the commit. We first meant the shares to replace the window. But members that have the same share are
 compared only with each other, so two that drift alike would never be found. The window stays, and is no longer saved.

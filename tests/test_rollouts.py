@@ -8,7 +8,9 @@ import numpy as np
 import pytest
 
 import instep
-from harness import log, wait_until
+from harness import await_flag, log, wait_until
+from harness.cluster import command_for
+from released_archives import Release
 from test_fork import BATCH, exported, train, weights_after
 from test_monitoring import BROWSER
 
@@ -115,11 +117,6 @@ def test_a_version_that_drifts_does_not_outvote_the_old_members(cluster, options
     assert all(event.is_right for event in cluster.events("confirmed"))
 
 
-class OutvotedError(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=OutvotedError, reason="journal/bugs/lone-old-member-is-outvoted.md")
 def test_a_version_that_drifts_does_not_outvote_a_lone_old_member(cluster):
     cluster.coordinator(store=cluster.store(), patience=600)
     old = cluster.host(train_and_drift_from, args={"first": None}, program_version="good")
@@ -129,8 +126,44 @@ def test_a_version_that_drifts_does_not_outvote_a_lone_old_member(cluster):
     step = cluster.wait_status(lambda it: it["min_workers"] == 4, "the new limit")["agreed"] + 1
     new = cluster.host(train_and_drift_from, 3, {"first": step}, program_version="bad")
     wait_until(lambda: not (old.running and new.running), "a host to exit", 120)
-    if not old.running:
-        raise OutvotedError
+    assert old.running and "StateMismatch" in new.output()
+    cluster.operate("resize", "--min-workers", 1)
+    cluster.wait_committed(step + 3)
+
+
+def train_until_held(steps=None):
+    with instep.join({}, lambda update: None, batch=1) as job:
+        for count, step in enumerate(job.steps()):
+            time.sleep(0.02)
+            if count == steps and job.flush():
+                log("held")
+                await_flag("never")
+            step.advance()
+
+
+def test_a_rollout_that_the_last_release_has_begun_goes_on(cluster, monkeypatch):
+    release, options = Release("9aeb2be8", "").checkout / ".venv/bin", {"store": cluster.store(), "patience": 600}
+    with monkeypatch.context() as patch:
+        patch.setattr("harness.cluster.INSTEP", str(release / "instep"))
+        patch.setattr("harness.cluster.command_for", lambda *it: [str(release / "python"), *command_for(*it)[-2:]])
+        cluster.coordinator(**options)
+        cluster.host(train_until_held, 2, program_version="v1")
+        cluster.wait_committed(3)
+        cluster.operate("require", "--program-version", "v2")
+        cluster.host(train_until_held, args={"steps": 3}, program_version="v2")
+        cluster.wait_events("held", 1)
+        committed = cluster.status()["committed"]
+        for process in [*cluster.coordinators, *cluster.hosts]:
+            process.kill()
+
+    address = cluster.coordinators.pop().address
+    cluster.coordinator(listen=address, init=False, **options)
+    old = cluster.host(train_or_fail, program_version="v1")
+    assert cluster.host(train_or_fail, 2, {"steps": 5}, program_version="v2").wait() == 1
+    status = cluster.wait_committed(max(committed, cluster.status()["agreed"]) + 15)
+    assert old.running and status["rollout"]["replaced_workers"] == 0
+    cluster.host(train_or_fail, program_version="v2")
+    cluster.finish(old)
 
 
 @pytest.mark.parametrize("text", ["", "two\nlines", "x" * 101], ids=["empty", "lines", "long"])

@@ -205,6 +205,7 @@ fn introduce(options: &Options, disk: &Disk, port: u16) -> HostInfo {
         name: options.name.clone().unwrap_or_else(|| format!("{machine}:{port}")),
         zone: options.zone.clone().unwrap_or_default(),
         cores: std::thread::available_parallelism().map_or(1, |cores| cores.get().try_into().unwrap_or(u16::MAX)),
+        ..HostInfo::default()
     }
 }
 

@@ -22,14 +22,6 @@ pub struct EvaluationId {
     pub repeat: u32,
 }
 
-/// A part of an evaluation, as the leader has dealt it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Share {
-    /// Drawn by the leader. An earlier leader's share may have been computed on steps that were given up since.
-    pub ticket: u64,
-    pub items: Range<u64>,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Number {
     Integer(i64),
@@ -63,13 +55,15 @@ pub type Sums = BTreeMap<String, Number>;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EvaluationRequest {
     pub id: EvaluationId,
+    /// Of the worker's whole state, as that was before its loop could borrow it.
+    pub state_hash: u64,
     /// The share that it has just finished.
-    pub done: Option<(Share, Sums)>,
+    pub done: Option<(Range<u64>, Sums)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum EvaluationReply {
-    Compute(Share),
+    Compute(Range<u64>),
     /// Others are still computing. It is repeated, so that the wait doesn't count towards the worker's `timeout`.
     Wait,
     Finished(Sums, JobPosition),

@@ -12,6 +12,7 @@
 use std::fmt;
 
 use crate::commit::CommitRecord;
+use crate::electorate::Electorate;
 use crate::job_state::JobState;
 
 /// What should have been true.
@@ -36,6 +37,9 @@ impl JobState {
         let samples = &self.assignment.by_rank;
         require(samples.is_empty() || samples.len() == self.membership.len(), "each member has samples, or none has")?;
         require(self.newcomers.iter().all(|worker| self.membership.contains(*worker)), "every newcomer is a member")?;
+        let electorate = Electorate::of(self);
+        let counts = (electorate.voter_count(), electorate.veteran_count());
+        require(counts == (electorate.voters().count(), electorate.veterans().count()), "the voters are counted")?;
         require(self.membership.is_empty() || self.epoch() < self.next_epoch, "no epoch's number is used again")?;
         self.commit.check_invariants()
     }

@@ -7,7 +7,7 @@ use std::ops::{Deref, Range};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::cursor::Pace;
-use crate::rollout::Rollout;
+use crate::rollout::{Rollout, Version};
 use crate::slots::Slots;
 use crate::stops::StopCount;
 use crate::{Epoch, HostId, Serial, WorkerId};
@@ -27,6 +27,8 @@ pub struct HostInfo {
     /// How many cores it may use, or 0 if that is not known.
     #[serde(default)]
     pub cores: u16,
+    #[serde(default)]
+    pub version: Version,
 }
 
 impl HostInfo {
@@ -86,9 +88,12 @@ pub struct Proposal {
     pub changes: Epoch,
     pub leave: BTreeSet<WorkerId>,
     pub join: Vec<HostMembers>,
-    /// Those who join are [on trial](crate::job_state::JobState::is_on_trial).
+    /// Only earlier releases set it.
     #[serde(default)]
     pub begins_trial: bool,
+    /// No version is [proved](crate::job_state::Standing) any more, so every worker votes.
+    #[serde(default)]
+    pub ends_standing: bool,
     /// Set by the first workers of an empty job.
     pub pace: Option<Pace>,
     pub limits: Option<Limits>,
@@ -110,7 +115,7 @@ pub struct Proposal {
 impl Proposal {
     pub fn is_empty(&self) -> bool {
         let is_steered = self.limits.is_some() || self.stop || self.stops.is_some() || !self.evict.is_empty();
-        self.leave.is_empty() && self.join.is_empty() && self.rollout.is_none() && !is_steered
+        self.leave.is_empty() && self.join.is_empty() && self.rollout.is_none() && !self.ends_standing && !is_steered
     }
 
     /// Adds to the reason, which stays short even when half the fleet goes.

@@ -15,9 +15,11 @@ use serde::{Deserialize, Serialize};
 use self::seniority::Seniority;
 pub use self::seniority::Tenure;
 use crate::catalogue::Catalogue;
+use crate::electorate::Electorate;
+use crate::job_state::JobState;
 use crate::membership::Membership;
 use crate::tensor::{Key, Signature};
-use crate::{Epoch, HostId, Rank, Step, WorkerId};
+use crate::{Epoch, Rank, Step, WorkerId};
 
 /// What one member has done in an attempt.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -104,23 +106,24 @@ impl Mismatch {
 
 /// How much a group of members counts when groups disagree.
 ///
-/// Veterans outweigh any number of newcomers. Otherwise one large host with an old script could put the running job in
+/// Only voters count, and veterans outweigh any number of newcomers. Otherwise one large host with an old script could put the running job in
 /// the wrong. [`seniority::veterans`] says who they are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Weight {
     /// Counted only if [`Seniority::is_challenged`].
     hosts: usize,
     veterans: usize,
-    members: usize,
+    voters: usize,
 }
 
 /// The submissions of every member, by rank.
 pub struct Case<'a> {
     step: Step,
     membership: &'a Membership,
+    electorate: Electorate<'a>,
     seniority: Seniority,
     /// By rank.
-    hosts: Vec<HostId>,
+    members: Vec<WorkerId>,
     phases: Vec<WorkerPhase>,
     catalogue: &'a Catalogue,
     /// For each name and rank, what was submitted under it.
@@ -136,13 +139,7 @@ enum Sent<'a> {
 
 impl<'a> Case<'a> {
     /// `None` while the catalogue lacks a key.
-    pub fn new(
-        step: Step,
-        membership: &'a Membership,
-        newcomers: &BTreeSet<WorkerId>,
-        submissions: &[&Submissions],
-        catalogue: &'a Catalogue,
-    ) -> Option<Self> {
+    pub fn new(job: &'a JobState, submissions: &[&Submissions], catalogue: &'a Catalogue) -> Option<Self> {
         let mut by_key: rustc_hash::FxHashMap<Key, Vec<usize>> = Default::default();
         for (rank, member) in submissions.iter().enumerate() {
             member.submitted.iter().for_each(|key| by_key.entry(*key).or_default().push(rank));
@@ -158,9 +155,9 @@ impl<'a> Case<'a> {
             }
         }
         let phases = submissions.iter().map(|member| member.phase).collect();
-        let seniority = seniority::veterans(membership, newcomers, submissions);
-        let hosts = membership.workers().map(|worker| worker.host).collect();
-        Some(Self { step, membership, seniority, hosts, phases, catalogue, sent })
+        let (step, membership, electorate) = (job.agreed.next(), &*job.membership, Electorate::of(job));
+        let (seniority, members) = (seniority::veterans(job, submissions), membership.workers().collect());
+        Some(Self { step, membership, electorate, seniority, members, phases, catalogue, sent })
     }
 
     /// Whether the leading group would stay ahead even if every member that is late sided with the second.
@@ -174,13 +171,14 @@ impl<'a> Case<'a> {
 
     fn weight(&self, ranks: &[Rank]) -> Weight {
         let veterans = ranks.iter().filter(|rank| self.seniority.is_veteran[rank.0 as usize]).count();
-        let hosts = || BTreeSet::from_iter(ranks.iter().map(|rank| self.hosts[rank.0 as usize])).len();
-        Weight { hosts: if self.seniority.is_challenged { hosts() } else { 0 }, veterans, members: ranks.len() }
+        let voters =
+            || ranks.iter().map(|rank| self.members[rank.0 as usize]).filter(|it| self.electorate.has_vote(*it));
+        let hosts = || BTreeSet::from_iter(voters().map(|worker| worker.host)).len();
+        Weight { hosts: if self.seniority.is_challenged { hosts() } else { 0 }, veterans, voters: voters().count() }
     }
 
     fn workers(&self, ranks: &[Rank]) -> Vec<WorkerId> {
-        let all: Vec<WorkerId> = self.membership.workers().collect();
-        ranks.iter().map(|rank| all[rank.0 as usize]).collect()
+        ranks.iter().map(|rank| self.members[rank.0 as usize]).collect()
     }
 
     pub fn judge(&self) -> Option<Mismatch> {

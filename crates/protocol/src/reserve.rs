@@ -281,6 +281,7 @@ mod tests {
                 proposal: None,
                 listeners: Vec::new(),
                 typical_ms: 0,
+                untested: Default::default(),
                 costs: None,
             };
             state.apply(&state.entry(body)).unwrap();

@@ -31,6 +31,7 @@ impl Cluster {
         let mut world = World::new(seed, mix, verbosity);
         trace!(world, Story, "{:?}", world.scenario);
         trace!(world, Story, "{:?}", world.finishing);
+        world.bad_version.iter().for_each(|bad| trace!(world, Story, "{bad:?}"));
         world.fleet_seats().for_each(|seat| world.within(ms(100), Event::Seat(seat)));
         for machine in world.fleet() {
             let latest = if world.one_in(5) { world.scenario.storm } else { ms(100) };
@@ -133,7 +134,7 @@ impl Cluster {
 
     pub fn boot(&mut self, machine: usize) {
         let (world, pid) = (&mut self.world, self.agents.len());
-        if world.machines[machine].process.is_some() {
+        if world.machines[machine].process.is_some() || !world.may_boot(machine) {
             return;
         }
         let hung_until = world.storage.disks[machine].hung_until;

@@ -371,3 +371,8 @@ fn describe(item: &Item, state: &JobState) -> String {
         entry.body.proposal().map(|proposal| format!(" (epoch {epoch} of {:?}: {})", members(), proposal.reason));
     format!("#{head} {what}{}", change.unwrap_or_default())
 }
+
+/// Not `Electorate::has_vote`, or a mistake in that would be its own excuse.
+pub fn has_vote(state: &JobState, worker: instep_protocol::WorkerId) -> bool {
+    state.standing.proved.is_empty() || !state.trials.contains_key(&worker)
+}

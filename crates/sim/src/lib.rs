@@ -8,6 +8,7 @@
 #![forbid(unsafe_code)]
 
 mod agent;
+mod bad_version;
 mod cluster;
 mod control;
 mod copy_time;
@@ -34,8 +35,10 @@ mod window;
 mod worker;
 mod world;
 
+pub use bad_version::Flaw;
 pub use nemesis::Fault;
 pub use oracle::{Harm, Promise, Violation};
 pub use scenario::{Mix, Rarity};
 pub use sweep::{Failure, Summary, Tally, run, sweep};
+pub use worker::Mistake;
 pub use world::Verbosity;

@@ -95,6 +95,7 @@ impl Cluster {
         }
         let judged = self
             .steer()
+            .and_then(|()| self.tend_bad_version())
             .and_then(|()| self.check_workers())
             .and_then(|()| self.check_sizes())
             .and_then(|()| self.check_one_machine());

@@ -54,6 +54,8 @@ pub enum Rarity {
     Additive,
     /// An operator keeps steps, stops and resumes the job, and requires versions, during the faults. Otherwise no run.
     Steered,
+    /// Half of the machines start a required version that goes wrong in its trial. Otherwise no run.
+    BadVersion,
 }
 
 /// The kinds of fault, and of run, that a sweep has.
@@ -188,10 +190,14 @@ impl Scenario {
         let (is_wide, has_delegates) = (mix.always_has(Rarity::Wide), mix.always_has(Rarity::Delegates));
         let on_disks = mix.always_has(Rarity::DiskSnapshots);
         let embedded = embedded && !is_wide && !has_delegates && !on_disks;
+        let has_bad_version = mix.always_has(Rarity::BadVersion);
+        let embedded = embedded && !has_bad_version;
         let machines = if is_wide {
             pick(rng, &[12, 14, 16])
         } else if has_delegates {
             pick(rng, &[4, 5, 7, 9])
+        } else if has_bad_version {
+            pick(rng, &[2, 3, 4, 5, 5])
         } else if embedded {
             1
         } else {
@@ -206,7 +212,7 @@ impl Scenario {
         let computes = if is_planned { &[140] } else { computes };
         let compute = if marathon { ms(1) } else { ms(pick(rng, computes)) };
         let overtakes = mix.always_has(Rarity::Overtaking);
-        let storm = ms(if marathon || overtakes {
+        let storm = ms(if marathon || overtakes || has_bad_version {
             20_000
         } else if is_planned {
             12_000
@@ -294,7 +300,11 @@ impl Scenario {
             // A job that is struck all the time seldom gets as far as overtaking a step.
             fault_gap: ms(pick(
                 rng,
-                if overtakes || is_planned { &[1_000, 2_000, 4_000] } else { &[100, 300, 600, 1_000, 2_000] },
+                if overtakes || is_planned || has_bad_version {
+                    &[1_000, 2_000, 4_000]
+                } else {
+                    &[100, 300, 600, 1_000, 2_000]
+                },
             )),
             ambushes: rng.bool() && !marathon,
             longest_fault: if long_faults { MINUTES } else { ms(pick(rng, &[300, 1_000, 1_000, 3_000, 12_000])) },

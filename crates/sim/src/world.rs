@@ -8,6 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use instep_protocol::{JobId, Time};
 
+use crate::bad_version::BadVersion;
 use crate::copy_time::CopyTime;
 use crate::dice::{Dice, Streams};
 use crate::finishing::Finishing;
@@ -155,6 +156,7 @@ pub struct World {
     pub job_created: Time,
     pub operator: Operator,
     pub steering: crate::steering::Steering,
+    pub bad_version: Option<BadVersion>,
 
     pub oracle: Oracle,
     pub violation: Option<Violation>,
@@ -175,7 +177,8 @@ impl World {
         if mix.always_has(crate::Rarity::SaveEvery) {
             finishing.let_steps_go_unlogged();
         }
-        Self::with(scenario, finishing, Watching::draw(seed), Dice::new(rng, false), verbosity)
+        let bad_version = mix.always_has(crate::Rarity::BadVersion).then(|| BadVersion::draw(&mut rng, &mut scenario));
+        Self { bad_version, ..Self::with(scenario, finishing, Watching::draw(seed), Dice::new(rng, false), verbosity) }
     }
 
     pub fn with(
@@ -223,6 +226,7 @@ impl World {
             job: None,
             job_created: Time::ZERO,
             operator,
+            bad_version: None,
             steering: Default::default(),
             oracle: Oracle::new(&scenario),
             violation: None,

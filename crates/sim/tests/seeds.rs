@@ -7,6 +7,15 @@ const SEEDS_PER_CORE: u64 = 600;
 const FULL_SAMPLE: u64 = 19_200;
 
 #[test]
+fn a_bad_version_harms_no_old_worker() {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let summary = sweep(0..300, &Mix::Always(vec![Rarity::BadVersion], Box::new(Mix::Everyday)), cores);
+    let failures: Vec<String> = summary.failures.iter().take(20).map(ToString::to_string).collect();
+    assert!(failures.is_empty(), "run `cargo run --profile sim -p instep-sim --` with\n{}", failures.join("\n"));
+    assert!(summary.tally.of("states spoilt by a bad version") > 100 && summary.tally.of("mismatch errors") > 100);
+}
+
+#[test]
 fn the_promises_hold_under_every_kind_of_fault() {
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let summary = sweep(0..FULL_SAMPLE, &Mix::Full, cores);

@@ -224,14 +224,14 @@ impl Agent {
             let messages = [
                 ToAgent::Scalars(vec![Scalars { step, epoch: opening.epoch, bits: vec![("loss".into(), 1)] }]),
                 ToAgent::Excuse(Duration::from_millis(1)),
-                ToAgent::Evaluate(Some(EvaluationRequest { id, done: None })),
+                ToAgent::Evaluate(Some(EvaluationRequest { id, state_hash: 0, done: None })),
             ];
             self.said.extend(messages.map(|message| (serial, message)));
         }
         let answer = match message {
             ToWorker::Evaluation(id, EvaluationReply::Compute(share)) => {
                 let sums = [("right".into(), Number::Integer(1)), ("loss".into(), Number::Float(2))].into();
-                ToAgent::Evaluate(Some(EvaluationRequest { id, done: Some((share, sums)) }))
+                ToAgent::Evaluate(Some(EvaluationRequest { id, state_hash: 0, done: Some((share, sums)) }))
             }
             ToWorker::Evaluation(_, EvaluationReply::Finished(..)) => ToAgent::Evaluate(None),
             ToWorker::Apply { step, .. } if step >= LAST_STEP => ToAgent::Rest(Rest::Ended, step),

@@ -194,3 +194,32 @@ fn members_on_trial_confirm_no_hash_without_the_established() {
     assert_eq!((from(1).confirmed(&record), from(1).unanimous(&record)), (Some(whole(&state)), Some(whole(&state))));
     assert_eq!(from(2).confirmed(&job_with_trials(5, 5)), Some(whole(&state)));
 }
+
+/// Whether the members with these ranks, which have drifted alike in one block, get their hash agreed in some step.
+fn spoil_a_hash(hosts: usize, stale: &[usize]) -> bool {
+    let (sound, job): (State, _) = ((0..1000).collect(), crate::mismatch::tests::record(&"A".repeat(hosts)));
+    let wrong = with_flipped(777, sound.clone());
+    (0..hosts as u64).map(Step).any(|step| {
+        let mut audit = Audit::default();
+        for (rank, (worker, duty)) in job.membership.workers().zip(Duty::of_all(&job)).enumerate() {
+            let state = if stale.contains(&rank) { &wrong } else { &sound };
+            audit.add(worker, Plan::new(step, duty, 1000).hashes(1000, |blocks| hash(state, blocks)));
+        }
+        audit.judge(&job) == Finding::Agreed(whole(&wrong))
+    })
+}
+
+#[test]
+fn no_two_stale_hosts_among_five_or_more_spoil_a_hash() {
+    for hosts in 5..=13 {
+        let mut pairs = (0..hosts).flat_map(|first| (0..first).map(move |second| [first, second]));
+        assert!(pairs.all(|stale| !spoil_a_hash(hosts, &stale)), "{hosts}");
+    }
+}
+
+/// An open bug: journal/bugs/three-stale-hosts-share-a-block.md.
+#[test]
+#[should_panic(expected = "their hash is agreed")]
+fn nor_do_three_with_evenly_spaced_ranks() {
+    assert!(!spoil_a_hash(9, &[0, 3, 6]), "their hash is agreed");
+}

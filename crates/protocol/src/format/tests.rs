@@ -25,8 +25,14 @@ fn an_entry_of_format_4_has_the_bytes_and_hashes_that_759261fb_gives_it() {
 #[test]
 fn each_case_gets_its_format() {
     let join = vec![HostMembers { host: HostInfo::default(), members: Vec::new() }];
-    let agree =
-        Body::Agree { step: Default::default(), proposal: None, listeners: Vec::new(), typical_ms: 0, costs: None };
+    let agree = Body::Agree {
+        step: Default::default(),
+        proposal: None,
+        listeners: Vec::new(),
+        typical_ms: 0,
+        costs: None,
+        untested: Default::default(),
+    };
     let newer = || Body::Commit(Box::new(CommitUpdate { hash: Some(7), ..CommitUpdate::default() }));
     let rows = [
         (JobState { format: Format::V5, ..released_job() }, Body::Finish, 5),

@@ -48,9 +48,9 @@ impl JobState {
             }
             Body::Propose(proposal) => self.open(Some(proposal), None),
             Body::Retry { cause, proposal } => self.open(proposal.as_ref(), Some(cause.clone())),
-            Body::Agree { step, proposal, listeners, typical_ms, costs } => {
+            Body::Agree { step, proposal, listeners, typical_ms, costs, untested } => {
                 self.keep_farewell_hashes(step, listeners);
-                self.advance(step);
+                self.advance(step, untested);
                 self.listeners.clone_from(listeners);
                 self.typical_ms = *typical_ms;
                 self.open_with(proposal.as_ref(), None, costs.as_deref());
@@ -90,19 +90,21 @@ impl JobState {
         Ok(())
     }
 
-    fn advance(&mut self, step: &Arc<AgreedStep>) {
+    fn advance(&mut self, step: &Arc<AgreedStep>, untested: &BTreeSet<WorkerId>) {
         self.reserve.take_if(|reserve| step.step <= reserve.snapshot.step);
         // A host may have saved it before any hash of its step was known.
         self.reserve.take_if(|it| step.step == it.snapshot.step.next() && step.state_hash != it.snapshot.state_hash);
         self.agreed = step.step;
         self.last_agreed = step.attempt;
         self.cursor = step.cursor.clone();
+        // The members may also have found only now that the step before was not finite.
+        let is_finite = step.non_finite == self.non_finite.then(false);
         self.non_finite = step.non_finite;
         self.pending.push_back(step.clone());
         (self.dispute, self.contest) = (Dispute::None, None);
         self.dropped_replays.clear();
         self.newcomers.clear();
-        self.advance_trials();
+        self.advance_trials(|worker| is_finite && !untested.contains(&worker));
         (self.undecided_attempt, self.undecided_term) = (None, None);
         self.assignment.by_rank.clear();
         (self.finished, self.closed, self.deserted) = (false, false, false);
@@ -131,6 +133,9 @@ impl JobState {
         }
         self.attempt = self.head;
         self.note_opened(self.agreed.next(), self.attempt.hash);
+        if cause == Some(Cause::Dispute) {
+            self.restart_trials();
+        }
         match cause {
             Some(Cause::Dispute) => (self.dispute, self.contest) = (Dispute::Open, None),
             Some(Cause::Unconfirmed) => self.dispute = Dispute::Unconfirmed,
@@ -168,7 +173,6 @@ impl JobState {
         self.note_evicted(proposal.evict.iter().copied());
         self.newcomers.extend(proposal.join.iter().flat_map(|crew| crew.workers()));
         self.newcomers.retain(|worker| !proposal.leave.contains(worker));
-        self.begin_trials(proposal);
         self.listeners.retain(|host| !staying.contains(&host.id));
         self.pace = proposal.pace.unwrap_or(self.pace);
         self.limits = proposal.limits.unwrap_or(self.limits);
@@ -184,6 +188,7 @@ impl JobState {
         self.history.drain(..self.history.len().saturating_sub(HISTORY));
         self.costs.retain(|worker, _| next.contains(*worker));
         self.membership = Arc::new(next);
+        self.begin_trials(proposal);
         // Members that return would otherwise all drop their states, before any host of theirs has read the saved data.
         if self.dispute == Dispute::Unconfirmed && had_veteran && self.veteran_count() == 0 {
             self.dispute = Dispute::None;

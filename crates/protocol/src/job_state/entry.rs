@@ -17,7 +17,7 @@ use crate::reserve::Reserve;
 use crate::saved::AgreedStep;
 use crate::shares::Cost;
 use crate::stops::StopCount;
-use crate::{AttemptId, HostId, Step};
+use crate::{AttemptId, HostId, Step, WorkerId};
 
 /// What the ledger stores.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -63,6 +63,9 @@ pub enum Body {
         /// New [`JobState::costs`], by rank in the next step.
         #[serde(default)]
         costs: Option<Vec<Cost>>,
+        /// The workers on trial for which the step doesn't count, as when they had no weight in it.
+        #[serde(default)]
+        untested: BTreeSet<WorkerId>,
     },
     /// Voids the open attempt and runs the step again in the same epoch, unless the proposal removes culprits.
     Retry {

@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 pub use self::apply::BrokenChain;
 pub use self::entry::{Body, Cause, Entry, Item};
 pub use self::results::{Contest, Dispute, Replay};
+pub use self::trial::Standing;
 use crate::commit::{CommitRecord, ResultHash};
 use crate::cursor::{Cursor, Pace, SampleAssignment};
 use crate::format::Format;
@@ -92,9 +93,11 @@ pub struct JobState {
     pub next_epoch: Epoch,
     /// Members whose state has yet to be compared with the others'.
     pub newcomers: BTreeSet<WorkerId>,
-    /// The workers that are [on trial](trial), and how many more steps that lasts for each.
+    /// The workers that are [on trial](trial), and how many more finite steps each must take.
     #[serde(default)]
     pub trials: BTreeMap<WorkerId, u8>,
+    #[serde(default)]
+    pub standing: Standing,
     pub listeners: Vec<HostInfo>,
     pub history: VecDeque<EpochNote>,
     /// For each host that was removed, the last attempt that was agreed before.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::JobState;
 use crate::audit::Audit;
+use crate::electorate::Electorate;
 use crate::{Epoch, HostId, Step, WorkerId};
 
 /// Hashes of the last agreed step's result that differ, while no replay can show which is right.
@@ -62,9 +63,9 @@ impl Dispute {
 }
 
 impl JobState {
-    /// How many members took part in the last agreed step.
+    /// See [`Electorate::is_veteran`].
     pub fn veteran_count(&self) -> usize {
-        self.membership.len().saturating_sub(self.newcomers.len())
+        Electorate::of(self).veteran_count()
     }
 
     /// Whether joiners may copy the last agreed step's result from the members' memory. A lone member's drift shows only in a
@@ -108,7 +109,7 @@ impl JobState {
     /// Whether the last agreed step had more than one member. If its epoch is forgotten, it may have had.
     pub fn had_several_members(&self) -> bool {
         let Some(step) = self.step(self.agreed) else { return false };
-        !self.had_one_member(step.epoch)
+        !self.had_one_member(step.epoch) && self.standing.lone_step != Some(self.last_agreed)
     }
 
     /// Whether the history or the commit record says that of this epoch.

@@ -60,6 +60,8 @@ pub enum Awaited {
     SavedData,
     /// A download that has failed so far.
     Download,
+    /// A worker of a proved version, to return.
+    Voter,
     /// A worker that can replay the log.
     Replay,
     /// A host, to read the saved data before the only member that has hashed a result replays it.

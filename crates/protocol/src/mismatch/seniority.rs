@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::Submissions;
-use crate::membership::Membership;
-use crate::{Epoch, WorkerId};
+use crate::Epoch;
+use crate::electorate::Electorate;
+use crate::job_state::JobState;
 
 /// The epochs of the first and the last agreed step that a worker has taken part in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,24 +25,26 @@ pub struct Seniority {
     pub is_challenged: bool,
 }
 
-/// The veterans are the members of the last step.
+/// The veterans are the voters of the last step.
 ///
 /// But one host that has had the job to itself has only agreed with itself. If members are back who took steps before
 /// any of its workers did, they are the veterans. The same holds against one host that has not taken a step yet.
-pub fn veterans(membership: &Membership, newcomers: &BTreeSet<WorkerId>, submissions: &[&Submissions]) -> Seniority {
-    let members = || membership.workers().zip(submissions.iter().map(|member| member.tenure));
-    let mut successors: Vec<_> = members().filter(|(worker, _)| !newcomers.contains(worker)).collect();
+pub fn veterans(job: &JobState, submissions: &[&Submissions]) -> Seniority {
+    let electorate = Electorate::of(job);
+    let members = || job.membership.workers().zip(submissions.iter().map(|member| member.tenure));
+    let mut successors: Vec<_> = members().filter(|(worker, _)| electorate.is_veteran(*worker)).collect();
     if successors.is_empty() {
-        successors.extend(members().filter(|(_, tenure)| tenure.is_none()));
+        successors.extend(members().filter(|(worker, tenure)| electorate.has_vote(*worker) && tenure.is_none()));
     }
     let hosts: BTreeSet<_> = successors.iter().map(|(worker, _)| worker.host).collect();
     let took_over = successors.iter().filter_map(|(_, tenure)| Some(tenure.as_ref()?.first)).min();
     let came_before = |tenure: Tenure| took_over.is_none_or(|first| tenure.last < first);
-    let predecessors: Vec<bool> = members().map(|(_, tenure)| tenure.is_some_and(came_before)).collect();
+    let predecessors: Vec<bool> =
+        members().map(|(worker, tenure)| electorate.has_vote(worker) && tenure.is_some_and(came_before)).collect();
     if hosts.len() == 1 && predecessors.contains(&true) {
         return Seniority { is_veteran: predecessors, is_challenged: true };
     }
-    let is_veteran = membership.workers().map(|worker| !newcomers.contains(&worker)).collect();
+    let is_veteran = job.membership.workers().map(|worker| electorate.is_veteran(worker)).collect();
     Seniority { is_veteran, is_challenged: false }
 }
 
@@ -61,7 +64,7 @@ mod tests {
         };
         let act = |letter| Submissions { tenure: tenure(letter), ..Submissions::default() };
         let (record, submissions) = (record(members), Vec::from_iter(members.to_lowercase().chars().map(act)));
-        let veterans = veterans(&record.membership, &record.newcomers, &Vec::from_iter(&submissions)).is_veteran;
+        let veterans = veterans(&record, &Vec::from_iter(&submissions)).is_veteran;
         members.chars().zip(veterans).filter_map(|(letter, is_veteran)| is_veteran.then_some(letter)).collect()
     }
 

@@ -6,6 +6,7 @@ use super::*;
 use crate::HostId;
 use crate::job_state::JobState;
 use crate::membership::{HostInfo, HostMembers, Member};
+use crate::rollout::Version;
 use crate::tensor::{DType, Op};
 
 /// A job with one host for each letter. A small letter is a newcomer.
@@ -24,6 +25,18 @@ pub fn record(members: &str) -> JobState {
     let letters = membership.workers().zip(members.chars());
     let newcomers = letters.filter(|(_, letter)| letter.is_lowercase()).map(|(worker, _)| worker).collect();
     JobState { membership: Arc::new(membership), newcomers, ..JobState::default() }
+}
+
+/// The same, where each of the members from rank `old` on has another version, which is proved or is on trial.
+pub fn rollout(members: &str, old: usize, is_proved: bool) -> JobState {
+    let (mut job, new) = (record(members), Version::of(Some("new")));
+    let mut crews = job.membership.hosts.to_vec();
+    crews[old..].iter_mut().for_each(|crew| crew.host.version = new);
+    job.trials = crews[old..].iter().flat_map(HostMembers::workers).filter(|_| !is_proved).map(|it| (it, 5)).collect();
+    job.standing.proved = [Version::default()].into_iter().chain(is_proved.then_some(new)).collect();
+    Arc::make_mut(&mut job.membership).hosts = crews.into();
+    job.count_non_voters();
+    job
 }
 
 /// Each letter is a member, as in [`record`], and stands for the shape that it has submitted. But `x` has submitted
@@ -48,7 +61,7 @@ pub fn judge(members: &str) -> (Mismatch, bool) {
     let submissions: Vec<Submissions> = members.to_lowercase().chars().map(act).collect();
     let record = record(members);
     let submissions: Vec<&Submissions> = submissions.iter().collect();
-    let case = Case::new(Step(1), &record.membership, &record.newcomers, &submissions, &catalogue).unwrap();
+    let case = Case::new(&record, &submissions, &catalogue).unwrap();
     let mismatch = case.judge().unwrap();
     let settled = case.is_settled(&mismatch);
     (mismatch, settled)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{Process, Worker};
-use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest, JobPosition, Share, Sums};
+use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest, JobPosition, Sums};
 use crate::local::ToAgent;
 
 /// What the user's call does next.
@@ -28,7 +28,8 @@ pub(super) struct Evaluating {
     /// Those of them that have not returned. A later one like them may be a second try, or the program's next evaluation.
     unreturned: Vec<EvaluationId>,
     reply: Option<EvaluationReply>,
-    share: Option<Share>,
+    state_hash: u64,
+    share: Option<Range<u64>>,
     /// A share is dealt again by a new leader, or after a broken link.
     computed: Vec<(Range<u64>, Sums)>,
     position: Option<JobPosition>,
@@ -65,23 +66,32 @@ impl<B> Worker<B> {
         calls.push(id);
         unreturned.push(id);
         self.evaluating = Evaluating { calls, unreturned, ..Evaluating::default() };
-        process.send(ToAgent::Evaluate(Some(EvaluationRequest { id, done: None })))
+        if self.evaluates_alone() {
+            return Ok(());
+        }
+        // Without items there is nothing that the state could spoil.
+        let state_hash = if items == 0 { 0 } else { self.replica.whole_hash(process)? };
+        self.evaluating.state_hash = state_hash;
+        process.send(ToAgent::Evaluate(Some(EvaluationRequest { id, state_hash, done: None })))
+    }
+
+    fn evaluates_alone(&self) -> bool {
+        self.replica.is_initial()
+            || self.replica.is_wrong()
+            || self.must_reload()
+            || self.evaluating.follows_a_failure()
     }
 
     pub fn poll_evaluation<P: Process<Buffer = B>>(
         &mut self,
         process: &mut P,
     ) -> Result<Poll<EvaluationTask>, P::Error> {
-        if self.replica.is_initial()
-            || self.replica.is_wrong()
-            || self.must_reload()
-            || self.evaluating.follows_a_failure()
-        {
+        if self.evaluates_alone() {
             return Ok(Poll::Ready(EvaluationTask::ComputeAlone));
         }
         match self.evaluating.reply.take() {
             Some(EvaluationReply::Compute(share)) => {
-                let items = self.evaluating.share.insert(share).items.clone();
+                let items = self.evaluating.share.insert(share).clone();
                 let Some((_, sums)) = self.evaluating.computed.iter().find(|(known, _)| *known == items) else {
                     return Ok(Poll::Ready(EvaluationTask::Compute(items)));
                 };
@@ -99,8 +109,9 @@ impl<B> Worker<B> {
 
     pub fn finish_share<P: Process<Buffer = B>>(&mut self, process: &mut P, sums: Sums) -> Result<(), P::Error> {
         let Some((&id, share)) = self.evaluating.calls.last().zip(self.evaluating.share.take()) else { return Ok(()) };
-        self.evaluating.computed.push((share.items.clone(), sums.clone()));
-        process.send(ToAgent::Evaluate(Some(EvaluationRequest { id, done: Some((share, sums)) })))
+        self.evaluating.computed.push((share.clone(), sums.clone()));
+        let state_hash = self.evaluating.state_hash;
+        process.send(ToAgent::Evaluate(Some(EvaluationRequest { id, state_hash, done: Some((share, sums)) })))
     }
 
     /// Where the job stood when the last evaluation returned. `None` if this worker computed that one alone.

@@ -20,7 +20,7 @@ use crate::{AttemptId, Epoch, HostId, Rank};
 /// The hash of a sound state.
 const SOUND: u64 = 7;
 /// The duty of the scripted worker, while no member comes or goes.
-const SHARE: Duty = Duty::Share { member: 0, members: 2 };
+const SHARE: Duty = Duty::Share { member: 0, members: 2, hashers: 2 };
 
 /// A process that writes down what is done to it. A buffer is the key of the one tensor in it.
 #[derive(Default)]
@@ -218,6 +218,7 @@ fn start(attempt: u64, step: u64) -> AttemptStart {
         total_samples: 4,
         after: Cursor::default(),
         duty: SHARE,
+        result_duty: SHARE,
         has_veterans: false,
         seat: [0, 2, 2],
         short_seat: [0, 2, 2],

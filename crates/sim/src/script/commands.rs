@@ -5,6 +5,7 @@ use std::time::Duration;
 use instep_protocol::message::{Answer, Command, Decision, DecisionKind};
 
 use super::{LedgerBackup, Script, StoreId, ms};
+use crate::bad_version::{BadVersion, Flaw, Stage};
 use crate::control::Input;
 use crate::ledger::LedgerId;
 use crate::nemesis::Reach;
@@ -79,6 +80,13 @@ impl Script {
     /// Hosts that start from now on have this `--program-version`.
     pub fn set_program_version(&mut self, version: &str) {
         self.cluster.world.steering.version = Some(version.into());
+    }
+
+    /// Requires a version whose workers have this flaw once they have taken `sound_steps`, and starts these hosts with it.
+    pub fn release_bad_version(&mut self, hosts: std::ops::Range<usize>, flaw: Flaw, sound_steps: u32) {
+        let (stage, agents) = (Stage::Awaited, Default::default());
+        self.cluster.world.bad_version = Some(BadVersion { flaw, sound_steps, machines: hosts, stage, agents });
+        self.cluster.release_bad_version();
     }
 
     /// Starts `instep keep`, which repeats itself from now on.

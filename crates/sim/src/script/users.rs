@@ -99,6 +99,15 @@ impl Script {
         self.user(host, worker).whim = Some(Whim::Linger(time));
     }
 
+    /// The library ends one worker for a mistake that every worker of its program makes.
+    pub fn refuse_program(&mut self, host: usize, worker: usize) {
+        let pid = self.workers_of(host)[worker];
+        let id = self.cluster.workers[pid].as_ref().expect("it runs").id;
+        let agent = self.cluster.agents[id.host.boot as usize].as_mut().expect("its host runs");
+        agent.host.handle_changed_state(id.serial, true);
+        self.kill_worker(host, worker);
+    }
+
     /// One worker's gradients are NaN from now on.
     pub fn make_send_nan(&mut self, host: usize, worker: usize) {
         self.note(&format!("worker {worker} of m{host} has a faulty device"), Reach::Workers);

@@ -33,13 +33,17 @@ impl Loop {
 }
 
 impl Worker {
+    pub(super) fn until(&self, scenario: &Scenario) -> Option<Step> {
+        self.user.early_end.or(self.in_loop.until(scenario))
+    }
+
     pub fn has_wrong_state(&self) -> bool {
         self.user.drifted.is_some() || self.user.misreplayed || self.user.is_called_drifted
     }
 
     /// Whether `job.outcome` is true.
     pub(super) fn judge_outcome(&self, world: &mut World, rest: Rest) -> Result<(), Violation> {
-        let (who, applied, until) = (name(&self.id), self.applied(), self.in_loop.until(&world.scenario));
+        let (who, applied, until) = (name(&self.id), self.applied(), self.until(&world.scenario));
         let has_reached = |step: Step| until.is_some_and(|until| step >= until);
         world.oracle.notices.ends_loop(world.now, self.id);
         match self.machine.ended() {
@@ -98,7 +102,10 @@ impl Worker {
 
     /// The library has returned. The program exits, or evaluates for a while and begins its second loop.
     pub(super) fn go_on_after_loop(&mut self, world: &mut World) {
-        if self.in_loop == Loop::Last || self.machine.ended() == Some(Ending::Preempted) {
+        if self.in_loop == Loop::Last
+            || self.user.early_end.is_some()
+            || self.machine.ended() == Some(Ending::Preempted)
+        {
             self.machine.close(&mut Simulated::new(self.id, &mut self.user, world)).ok();
             self.exit = Some(false);
             return;

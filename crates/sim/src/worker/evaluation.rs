@@ -9,9 +9,9 @@ use instep_protocol::worker::{Error, EvaluationTask};
 
 use super::process::Simulated;
 use super::{Worker, name};
-use crate::Promise;
 use crate::oracle::broken;
 use crate::world::World;
+use crate::{Flaw, Promise};
 
 const ITEMS: u64 = 40;
 
@@ -31,15 +31,18 @@ impl Evaluating {
 impl Worker {
     pub(super) fn evaluate(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
         // Each item has a sum of its own, which also shows the state that it was computed on.
-        let value = Number::Integer((self.user.state.0[0] >> 8) as i64 + 1);
-        let sums_of = |items: Range<u64>| Sums::from_iter(items.map(|item| (item.to_string(), value)));
+        let value = Number::Integer((self.user.state.hash(0..world.scenario.words) >> 8) as i64 + 1);
+        let sums_of = |items: Range<u64>, value| Sums::from_iter(items.map(|item| (item.to_string(), value)));
+        let is_wrong = world.flaw_of(self.id, self.user.steps_taken) == Some(Flaw::Misjudges);
+        let (own_value, has_drifted) =
+            (if is_wrong { Number::Integer(-1) } else { value }, self.user.drifted.is_some());
         let call = self.evaluating.as_mut().expect("it evaluates");
         let process = &mut Simulated::new(self.id, &mut self.user, world);
         if !std::mem::replace(&mut call.has_begun, true) {
             self.machine.begin_evaluation(process, 0, ITEMS)?;
         }
         if let Some(items) = call.computed.take() {
-            self.machine.finish_share(process, sums_of(items))?;
+            self.machine.finish_share(process, sums_of(items, own_value))?;
         }
         let Poll::Ready(task) = self.machine.poll_evaluation(process)? else { return Ok(Poll::Pending) };
         match task {
@@ -49,7 +52,14 @@ impl Worker {
                 process.work(call.time_for_share);
                 return Ok(Poll::Ready(()));
             }
-            EvaluationTask::Return(sums) if sums == sums_of(0..ITEMS) => process.world.count("evaluations returned"),
+            EvaluationTask::Return(sums) if sums == sums_of(0..ITEMS, value) => {
+                process.world.count("evaluations returned")
+            }
+            EvaluationTask::Return(sums) if is_wrong && sums == sums_of(0..ITEMS, own_value) => {
+                process.world.count("evaluations of a bad version")
+            }
+            // The others check these sums.
+            EvaluationTask::Return(_) if has_drifted => process.world.count("evaluations of another state returned"),
             EvaluationTask::Return(sums) => {
                 let wrong = broken(Promise::Contract, format!("{} has evaluated {sums:?}", name(&self.id)));
                 process.world.check(wrong);

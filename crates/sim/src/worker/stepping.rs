@@ -7,6 +7,7 @@ use instep_protocol::worker::Error;
 use super::process::Simulated;
 use super::script::Move;
 use super::{Flush, Whim, Worker, evaluation};
+use crate::Flaw;
 use crate::world::World;
 
 impl Worker {
@@ -98,6 +99,16 @@ impl Worker {
         if let Some(block) = process.user.changes_block.take() {
             process.user.state.0[block] ^= 8;
             (process.user.drifted, process.world.oracle.has_loop_changed_state) = (Some(self.machine.applied()), true);
+        }
+        let applied = self.machine.applied();
+        match process.world.flaw_of(self.id, process.user.steps_taken) {
+            Some(Flaw::ChangesState) if process.user.drifted.is_none() => {
+                process.user.spoil_state(process.world, applied)
+            }
+            Some(Flaw::Crashes | Flaw::IsRefused) => self.exit = Some(true),
+            Some(Flaw::Leaves) => process.user.whim = Some(Whim::Leave),
+            Some(Flaw::EndsEarly) => process.user.early_end = Some(applied),
+            _ => {}
         }
         if process.world.scenario.borrows {
             process.borrow_state();

@@ -85,6 +85,10 @@ pub struct User {
     /// Only scripts set this.
     pub sends_nan: bool,
     pub whim: Option<Whim>,
+    /// How many steps it has computed and applied.
+    pub(super) steps_taken: u32,
+    /// The step at which a bad version's loop ends.
+    pub(super) early_end: Option<Step>,
     /// The next piece of the user's code doesn't return before this time. The process lives, and keeps its heartbeat.
     pub hangs_until: Time,
     pub(super) first_hung_load: Option<Time>,
@@ -139,6 +143,8 @@ impl User {
             aborts: !pid.is_multiple_of(2),
             sends_nan: false,
             whim: None,
+            steps_taken: 0,
+            early_end: None,
             hangs_until: Time::ZERO,
             first_hung_load: None,
             busy: false,
@@ -153,6 +159,17 @@ impl User {
             set_aside: None,
             deserted_after: None,
         }
+    }
+
+    /// Every worker of a bad version does this alike, to its state after `step`.
+    pub(super) fn spoil_state(&mut self, world: &mut World, step: Step) {
+        *self.state.0.last_mut().expect("a state has a word") ^= 16;
+        self.drifted.get_or_insert(step);
+        // A lone voter's replay decides against it as it would after a tie.
+        self.was_wrong_in_tie = true;
+        self.wrong_applies += 1;
+        world.oracle.wrongly_applied.insert(step);
+        world.count("states spoilt by a bad version");
     }
 
     /// It is sent a snapshot, or begins to load one. No host can tell a hang at that moment from a slow load, and one

@@ -100,6 +100,36 @@ fn an_evaluation_outlives_its_leader_and_its_links() {
 }
 
 #[test]
+fn a_new_leader_takes_no_long_share_for_overdue() {
+    for (takeover, seconds) in [(1, [66, 69]), (60, [66, 140])] {
+        Setup { hosts: 2, coordinators: 2, ..setup() }.play(|job| {
+            begin(job, &seconds);
+            job.run_for(secs(takeover));
+            job.kill_coordinator(job.leader().expect("there is a leader"));
+            job.expect_within(secs(200), "both have the sums", |job| job.count(RETURNED) == 2);
+            job.run_steps(5);
+            assert!(!job.has_logged("kept the rest waiting"));
+        });
+    }
+}
+
+#[test]
+fn no_sums_rest_on_a_drifted_state_if_another_is_confirmed() {
+    // Between two members nothing says who is right, so each gets the sums of its own state.
+    for (hosts, of_another_state) in [(2, 0), (3, 1), (7, 1)] {
+        Setup { hosts, ..setup() }.play(|job| {
+            job.run_steps(5);
+            job.run_into_next_step();
+            (0..hosts).for_each(|host| job.make_evaluate(host, 0, secs(1)));
+            job.make_drift(0, 0);
+            job.run_until("all have sums", |job| job.count(RETURNED) == hosts as u64 - of_another_state);
+            job.run_steps(10);
+            assert_eq!(job.count("evaluations of another state returned"), of_another_state);
+        });
+    }
+}
+
+#[test]
 fn a_member_is_not_late_while_it_is_excused_and_is_afterwards() {
     for (excused, stays) in [(21, true), (10, false)] {
         setup().play(|job| {

@@ -5,7 +5,7 @@
 //! | after | what happens |
 //! | --- | --- |
 //! | [`wait_at_end`] | those who have left try once to save a snapshot, and are then let go. The others stay members |
-//! | half of a `timeout`, if at least half have left and no other has come back | the job is deserted. Others that hold a step open are removed first |
+//! | half of a `timeout`, if at least half of the voters have left and no other has come back | the job is deserted. Others that hold a step open are removed first |
 //!
 //! A fleet without a store does neither. The hosts that would exit have copies that only the others' loops can replace, so
 //! those who have left stay, by the rules in [`crate::coordinator::membership::failure_detector`].
@@ -20,6 +20,7 @@ use crate::coordinator::durability::Snapshots;
 use crate::coordinator::shared::lateness::wait_at_end;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::members::Census;
+use crate::electorate::Electorate;
 use crate::job_state::{Body, Dispute};
 use crate::membership::{HostMembers, Proposal};
 use crate::message::{Rest, ToHost};
@@ -37,7 +38,7 @@ pub struct EarlyLeavers {
     desertion: Option<Desertion>,
 }
 
-/// At least half of the members have left, and have been let go.
+/// At least half of the voters have left, and have been let go.
 #[derive(Clone, Debug)]
 struct Desertion {
     /// The attempt whose result they left with.
@@ -84,8 +85,8 @@ impl EarlyLeavers {
             ));
         }
         let membership = &cx.job.membership;
-        if 2 * leavers.len() >= membership.len() {
-            let timeout = cx.fleet.awake(cx.now).filter_map(|(_, roster)| roster.timeout_of_leavers).min();
+        if Electorate::of(&cx.job).is_half(leavers.iter().copied()) {
+            let timeout = members::heard_rosters(cx).filter_map(|roster| roster.timeout_of_leavers).min();
             let others = membership.workers().filter(|worker| !leavers.contains(worker)).collect();
             self.desertion = timeout.map(|it| Desertion {
                 after: cx.job.last_agreed,

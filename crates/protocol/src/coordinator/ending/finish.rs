@@ -26,7 +26,7 @@ pub fn is_finished_without_members(cx: &Context) -> bool {
     !job.finished
         && job.membership.is_empty()
         && cx.committed.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == job.agreed)
-        && rosters().any(|roster| roster.finished_by == Some(job.last_agreed))
+        && members::heard_rosters(cx).any(|roster| roster.finished_by == Some(job.last_agreed))
         && rosters().all(|roster| roster.candidates.is_empty() && (is_exhausted || roster.resting.is_empty()))
 }
 
@@ -36,14 +36,13 @@ pub fn awaits_only_silent_members(cx: &Context) -> bool {
     !job.finished
         && !job.membership.is_empty()
         && job.membership.hosts.iter().all(|members| !cx.fleet.is_heard(cx.now, members.host.id))
-        && cx.fleet.awake(cx.now).any(|(_, roster)| roster.finished_by == Some(job.last_agreed))
+        && members::heard_rosters(cx).any(|roster| roster.finished_by == Some(job.last_agreed))
 }
 
 /// Whether a worker has closed a finished job at its newest step, and the ledger has yet to say so.
 pub fn is_closed_by_a_worker(cx: &Context) -> bool {
     let job = &cx.job;
-    let mut rosters = cx.fleet.awake(cx.now).map(|(_, roster)| roster);
-    job.finished && !job.closed && rosters.any(|roster| roster.closed_by == Some(job.last_agreed))
+    job.finished && !job.closed && members::heard_rosters(cx).any(|roster| roster.closed_by == Some(job.last_agreed))
 }
 
 /// What a job that has finished without a step has yet to save in its store. A later run that finds only the
@@ -71,7 +70,7 @@ pub fn is_deserted_without_members(cx: &Context) -> bool {
     job.membership.is_empty()
         && !job.has_ended()
         && cx.committed.step >= job.agreed
-        && cx.fleet.awake(cx.now).any(|(_, roster)| roster.left_by == Some(job.last_agreed))
+        && members::heard_rosters(cx).any(|roster| roster.left_by == Some(job.last_agreed))
         && is_deserted_by(cx, [Rest::Left].into_iter())
 }
 

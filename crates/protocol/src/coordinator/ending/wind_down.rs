@@ -8,6 +8,7 @@ use crate::coordinator::integrity::newest_hash::{AgreedHash, newest_hash};
 use crate::coordinator::integrity::result_hash::ResultHashes;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::members::Census;
+use crate::electorate::Electorate;
 use crate::job_state::Body;
 use crate::membership::Proposal;
 use crate::message::Rest;
@@ -32,7 +33,7 @@ impl WindDown<'_> {
             return Some(Body::Deserted);
         }
         let members = cx.job.membership.len();
-        if members == 0 || self.census.resting < members {
+        if members == 0 || self.census.resting < members || Electorate::of(&cx.job).is_vacant() {
             return None;
         }
         let rests: Vec<_> = cx.job.membership.hosts.iter().flat_map(|crew| members::resting(cx, crew)).collect();
@@ -57,11 +58,11 @@ impl WindDown<'_> {
                 }
             }
         }
-        if !cx.job.finished && finish::is_finished_by(&cx.job, rests.iter().map(|(_, rest)| *rest)) {
+        if !cx.job.finished && finish::is_finished_by(&cx.job, members::resting_voters(cx).map(|(_, rest)| rest)) {
             // Without a last snapshot, nothing else has asked for a second hash of the result.
             return (!self.result_hashes.poll_unconfirmed_reports(cx)).then_some(Body::Finish);
         }
-        if finish::is_deserted_by(cx, rests.iter().map(|(_, rest)| *rest)) {
+        if finish::is_deserted_by(cx, members::resting_voters(cx).map(|(_, rest)| rest)) {
             return Some(Body::Deserted);
         }
         let leave = rests.iter().map(|(worker, _)| *worker);

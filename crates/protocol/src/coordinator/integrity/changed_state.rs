@@ -11,31 +11,28 @@
 //! | is alive or paused, but no member | the others are kept out of the membership, and wait for it |
 //! | exists nowhere | every worker gets the error, also those that come later. A spare that may have the only copy of the state first saves it |
 //!
-//! Some mistakes, such as a GAN's, show only after several steps of one process. Having taken the last step then exempts nobody.
+//! Some mistakes, such as a GAN's, show only after several steps of one process. Having taken the last step then exempts nobody,
+//! unless a voter runs another version. A non-voter's report counts for nothing, since the voters have run their own loops.
 //! A first try that ends before step 1 is handled in the same way. `host/workers/first_try.rs` says who is exempt then.
 
-use std::collections::BTreeSet;
-use std::time::Duration;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::first_state::LateHosts;
-use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::piece_map::is_state_only_in_memory;
 use crate::coordinator::shared::fleet::Peer;
+use crate::coordinator::shared::limits::LONGEST_PAUSE;
+use crate::electorate::Electorate;
 use crate::job_state::Body;
 use crate::membership::Proposal;
 use crate::message::ToHost;
+use crate::rollout::Version;
 use crate::{AttemptId, HostId, Serial, Time, WorkerId};
-
-/// The error ends a host's run for good, so a silent host that may have an exempt worker is waited for this long.
-const LONGEST_PAUSE: Duration = ms(35_000);
 
 #[derive(Clone, Debug, Default)]
 pub struct ChangedState {
-    /// The agreed attempt after which a host has last reported a change.
-    reported: Option<AttemptId>,
-    /// The same for a mistake that every member makes.
-    reported_wrong: Option<AttemptId>,
+    /// The hosts that have reported a change, until the next step is agreed.
+    reports: BTreeMap<HostId, Report>,
     /// The workers that are alive and have been sent the error.
     told: BTreeSet<WorkerId>,
     /// Since when no member has been left.
@@ -43,19 +40,35 @@ pub struct ChangedState {
     late_hosts: LateHosts,
 }
 
+#[derive(Clone, Debug)]
+struct Report {
+    version: Version,
+    after: AttemptId,
+    /// It is a mistake that every worker of that version makes.
+    is_program_wrong: bool,
+}
+
 impl ChangedState {
     /// A worker that took part in attempt `after` has dropped out with an error for changing the state since.
-    pub fn handle_report(&mut self, cx: &Context, after: AttemptId, is_program_wrong: bool) {
-        if after == cx.job.last_agreed && cx.job.commit.snapshot.is_some() {
-            self.reported = Some(after);
-            self.reported_wrong = is_program_wrong.then_some(after).or(self.reported_wrong);
+    pub fn handle_report(&mut self, cx: &Context, host: HostId, after: AttemptId, is_program_wrong: bool) {
+        if after == cx.job.last_agreed
+            && cx.job.commit.snapshot.is_some()
+            && let Some(peer) = cx.fleet.get(host)
+        {
+            self.reports.insert(host, Report { version: peer.info().version, after, is_program_wrong });
         }
+    }
+
+    /// The reports about the newest step from versions that vote. The others count if the voters are given up.
+    fn valid_reports<'a>(&'a self, cx: &'a Context) -> impl Iterator<Item = &'a Report> {
+        let is_valid = |it: &&Report| it.after == cx.job.last_agreed && Electorate::of(&cx.job).admits(it.version);
+        self.reports.values().filter(is_valid)
     }
 
     /// Whether the newest commit record lacks a change that is known.
     pub fn is_unsaved(&self, cx: &Context) -> bool {
-        let last = Some(cx.job.last_agreed);
-        (self.reported == last || cx.job.has_changed_state()) && cx.committed.changed_after != last
+        let is_known = self.valid_reports(cx).next().is_some() || cx.job.has_changed_state();
+        is_known && cx.committed.changed_after != Some(cx.job.last_agreed)
     }
 
     /// The error may have been lost with the host's old link.
@@ -66,10 +79,12 @@ impl ChangedState {
     /// Sends the error to whoever is due it. Returns the entry that records a change, or that removes the members which
     /// may not take the next step.
     pub fn decide(&mut self, cx: &mut Context, tick: bool) -> Option<Body> {
-        if self.reported_wrong == Some(cx.job.last_agreed) && !cx.job.is_program_wrong() {
+        self.reports.retain(|_, report| report.after == cx.job.last_agreed);
+        let wrong = self.valid_reports(cx).filter(|it| it.is_program_wrong).map(|it| it.version).collect();
+        if !cx.job.is_program_wrong() && Electorate::of(&cx.job).binds_all(&wrong) {
             return Some(Body::ProgramWrong);
         }
-        if self.reported == Some(cx.job.last_agreed) && !cx.job.has_changed_state() {
+        if !cx.job.has_changed_state() && self.valid_reports(cx).next().is_some() {
             return Some(Body::StateChanged);
         }
         if !tick {

@@ -19,6 +19,7 @@ pub fn newest_hash(
     agreed: Option<AgreedHash>,
     snapshots: &Snapshots,
 ) -> Option<u64> {
+    let agreed = agreed.filter(|agreed| agreed.audit.is_backed(&cx.job, agreed.hash));
     let agreed = agreed.filter(|agreed| result_hashes.sole_voter(cx, agreed.audit).is_none()).map(|agreed| agreed.hash);
     let known = result_hashes.known(cx).or(agreed);
     // A survivor that is believed may be lost while its snapshot is withheld, and the attempt that proved it ends then.

@@ -16,6 +16,7 @@ use crate::coordinator::shared::members;
 use crate::coordinator::step::culprits::Consequences;
 use crate::coordinator::step::negotiation::Negotiation;
 use crate::coordinator::step::non_finite::{self, Objection};
+use crate::electorate::Electorate;
 use crate::job_state::{Body, Cause};
 use crate::membership::Proposal;
 use crate::message::ToHost;
@@ -55,7 +56,7 @@ impl Leader {
         if let Some(body) = self.changed_state.decide(cx, tick) {
             return Some(body);
         }
-        if is_in_question {
+        if is_in_question || Electorate::of(&cx.job).is_vacant() {
             self.snapshots.take_finding();
         } else if let Some(body) = self.conclude_attempt(cx) {
             return Some(body);
@@ -234,6 +235,7 @@ impl Leader {
             listeners: admission::listeners(cx),
             typical_ms: self.timing.typical_ms(cx),
             costs,
+            untested: non_finite::untested(&cx.job, &negotiation.gradients),
         })
     }
 

@@ -24,6 +24,7 @@ use super::membership::thin_lines::{Exchange, ThinLines};
 use super::operator::decisions;
 use super::operator::view::LeaderView;
 use super::shared::lateness::lateness;
+use super::shared::limits::EXCUSE_WITHOUT_A_VOTE;
 use super::shared::members;
 use super::shared::members::Census;
 use super::shared::members::awaits_last_snapshot;
@@ -41,6 +42,7 @@ use super::step::shares::Shares;
 use super::step::timing::Timing;
 use crate::catalogue::Catalogue;
 use crate::clock::ms;
+use crate::electorate::Electorate;
 use crate::message::{Report, ToHost, ToLeader};
 use crate::status::printable;
 use crate::{HostId, Time};
@@ -188,12 +190,12 @@ impl Leader {
                 }
                 self.joining.handle_requests(cx, host, before, requests);
                 if let Some(attempt) = changed_after {
-                    self.changed_state.handle_report(cx, attempt, is_program_wrong);
+                    self.changed_state.handle_report(cx, host, attempt, is_program_wrong);
                 }
             }
             ToLeader::ArchivedHashes(hashes) => self.archive_copies.handle_hashes(host, hashes),
             ToLeader::Evaluate(serial, request) => {
-                self.evaluations.handle_request(cx, crate::WorkerId { host, serial }, request)
+                self.evaluations.handle_request(cx, &mut self.result_hashes, crate::WorkerId { host, serial }, request)
             }
             ToLeader::LineTested(result) => self.thin_lines.handle_tested(host, result),
             ToLeader::Frozen(id, copied) => self.joining.handle_frozen(cx, host, id, copied),
@@ -269,7 +271,7 @@ impl Leader {
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context) {
-        self.evaluations.handle_tick(cx);
+        self.evaluations.handle_tick(cx, &mut self.result_hashes);
         self.census = self.take_census(cx);
         self.thin_lines.handle_tick(cx, self.exchange(cx));
         if let Some(negotiation) = &mut self.negotiation {
@@ -363,14 +365,16 @@ impl Leader {
             if cx.since(peer.heard) > ms(400) + cx.fleet.slack() {
                 continue;
             }
-            if negotiation.has_closed(crew.host.id) {
-                census.waiting += crew.members.len();
-            } else if peer.beat.attempt == cx.job.attempt {
-                census.waiting += crew.members.len().saturating_sub(peer.beat.busy.len());
-            }
+            let is_waiting = |worker: &crate::WorkerId| {
+                negotiation.has_closed(crew.host.id)
+                    || (peer.beat.attempt == cx.job.attempt && !peer.beat.busy.contains(&worker.serial))
+            };
+            census.waiting += crew.workers().filter(is_waiting).count();
+            census.waiting_voters += Electorate::of(&cx.job).weight(crew.workers().filter(is_waiting));
         }
-        census.is_excused =
-            self.evaluations.holds_members(cx) || cx.fleet.heard(cx.now).any(|peer| !peer.beat.excused.is_empty());
+        let is_early = cx.since(self.timing.last_agreed) < ms(cx.job.typical_ms.into()) + EXCUSE_WITHOUT_A_VOTE;
+        let counts = |worker| is_early || Electorate::of(&cx.job).has_vote(worker);
+        census.is_excused = self.evaluations.holds_members(cx, counts) || members::excused(cx).any(counts);
         let is_long_silent = |host| cx.fleet.get(host).is_none_or(|peer| cx.since(peer.heard) > 3 * lateness(cx));
         let is_pool_lost = cx.job.membership.hosts.iter().all(|crew| is_long_silent(crew.host.id));
         let long_ready = |since: Time| {
@@ -381,8 +385,8 @@ impl Leader {
         // No learner can become ready while only silent members have the newest steps.
         census.relief |= self.durability.unreachable_for(cx) > lateness(cx);
         // Nobody else would notice that the members are gone, and the snapshot would be ordered from them.
-        census.has_ended_spare = awaits_last_snapshot(cx);
-        census.relief |= census.has_ended_spare || finish::awaits_only_silent_members(cx);
+        census.has_ended_spare = members::heard_rosters(cx).any(|it| members::stays_for_last_snapshot(cx, it));
+        census.relief |= awaits_last_snapshot(cx) || finish::awaits_only_silent_members(cx);
         // A snapshot waits for every member's hash, and no step is running that would remove a silent one. That may
         // also be so while commits wait for a snapshot, since the other members may be waiting for those commits.
         let awaits_snapshot = self.durability.is_held_back || (!cx.job.can_step() && self.snapshots.is_taking());

@@ -7,6 +7,7 @@ use super::failure_detector::FailureDetector;
 use super::first_step::ADMIT_AFTER;
 use super::gathering::has_gathered;
 use super::rollout::{self, has_version};
+use super::vacancy::Vacancy;
 use crate::clock::ms;
 use crate::coordinator::Context;
 use crate::coordinator::durability::{Snapshots, kept};
@@ -16,6 +17,7 @@ use crate::coordinator::shared::lateness::lateness;
 use crate::coordinator::shared::limits::{MOST_SWAP_DOUBLINGS, SWAP_AFTER};
 use crate::cursor::Pace;
 use crate::demand::{Change, Demand, NewLimits};
+use crate::electorate::Electorate;
 use crate::membership::{HostInfo, HostMembers, Limits, Proposal};
 use crate::message::{Answer, Command, ToHost};
 use crate::removal::RemovalCause;
@@ -51,6 +53,7 @@ pub struct Admission {
     swaps: u32,
     /// Since when no member's host has been able to write where steps are saved.
     unable_since: Option<Time>,
+    vacancy: Vacancy,
 }
 
 impl Admission {
@@ -169,7 +172,9 @@ impl Admission {
             self.add_operators(cx, &mut proposal);
         }
         add_surplus(cx, &mut proposal);
-        if !cx.job.can_step() && has_gathered(cx, is_data_lost) {
+        let may_begin = !cx.job.can_step() && has_gathered(cx, is_data_lost);
+        self.vacancy.add_end(cx, may_begin, &mut proposal);
+        if may_begin || Electorate::of(&cx.job).is_vacant() {
             self.add_joins(cx, detector, &mut proposal, |_| true);
         }
         if proposal.is_empty() {
@@ -337,8 +342,9 @@ impl Admission {
         }
         let most = proposal.limits.unwrap_or(cx.job.limits).max_workers as usize;
         if membership.len() > most {
-            let surplus: Vec<_> =
-                membership.workers().filter(|worker| !proposal.leave.contains(worker)).skip(most).collect();
+            let mut staying = Vec::from_iter(membership.workers().filter(|worker| !proposal.leave.contains(worker)));
+            staying.sort_by_key(|worker| !Electorate::of(&cx.job).has_vote(*worker));
+            let surplus = staying.split_off(most.min(staying.len()));
             proposal.because(format!("{} became spares", surplus.len()));
             proposal.remove_all(surplus, RemovalCause::Surplus);
         }
@@ -388,10 +394,13 @@ impl Admission {
             return;
         }
         let is_for_exempt_only = changed_state::is_blocking(cx);
+        let electorate = Electorate::of(job);
+        let admits_non_voters = electorate.voter_count() > 0 || proposal.ends_standing;
         for (peer, roster) in cx.fleet.awake(cx.now).filter(|(peer, _)| peer.applied.is_some()) {
             let over = job.stopped || proposal.stop || job.cursor.is_exhausted(roster.pace);
             let is_current = finish::may_join(job, roster) && follows(peer.info()) && !joined.contains(&peer.info().id);
             let is_current = is_current && kept::may_overtake(cx, peer.info().id);
+            let is_current = is_current && (admits_non_voters || electorate.admits(peer.info().version));
             if over || pace.is_some_and(|pace| pace != roster.pace) || !is_current {
                 continue;
             }
@@ -414,7 +423,6 @@ impl Admission {
                 self.last_join = Some(cx.now);
             }
         }
-        proposal.begins_trial = !proposal.join.is_empty() && rollout::needs_trial(cx);
     }
 }
 
@@ -435,11 +443,11 @@ fn add_surplus(cx: &Context, proposal: &mut Proposal) {
     if job.is_over() || job.membership.len() - proposal.leave.len() <= most {
         return;
     }
-    let mut members = Vec::new();
+    let (mut members, electorate) = (Vec::new(), Electorate::of(job));
     for crew in &job.membership.hosts {
         let is_silent = !cx.fleet.is_heard(cx.now, crew.host.id);
         for (index, worker) in crew.workers().filter(|worker| !proposal.leave.contains(worker)).enumerate() {
-            members.push(((is_silent, job.newcomers.contains(&worker), index), worker));
+            members.push(((is_silent, !electorate.has_vote(worker), !electorate.is_veteran(worker), index), worker));
         }
     }
     members.sort_by_key(|(precedence, _)| *precedence);

@@ -7,7 +7,7 @@
 //! | --- | --- |
 //! | at least half | removes the rest once they have taken 4 times as long, and at least 5 s more |
 //! | fewer, who may just have had a warm cache | the same, but at least 30 s more |
-//! | only members without samples, who say nothing of a step's time | the same, but at least 60 s more, as for a spare, unless their `timeout` ends sooner |
+//! | only members without samples or without a vote, who say nothing of a step's time | the same, but at least 60 s more, as for a spare, unless their `timeout` ends sooner |
 //! | nobody, and learners are ready | admits the learners after 5 s, so that there is someone to compare with |
 //! | nobody, and only spares are ready | swaps a spare in after 60 s, and waits twice as long before each further swap |
 //! | nobody, and nobody else is ready | waits |
@@ -38,7 +38,7 @@ pub enum Activity {
     Computing,
     /// It has called `commit`, or waits for a result.
     Waiting,
-    /// It waits too, but has had no samples to compute.
+    /// It waits too, but has had no samples to compute, or has no vote and may have skipped its work.
     Idle,
     /// Its host has yet to report on the open attempt.
     Unknown,

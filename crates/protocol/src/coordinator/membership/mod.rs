@@ -12,4 +12,5 @@ pub mod removal_log;
 pub mod rollout;
 pub mod stragglers;
 pub mod thin_lines;
+pub mod vacancy;
 pub mod verdict;

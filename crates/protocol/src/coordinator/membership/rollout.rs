@@ -1,6 +1,6 @@
 //! Which hosts leave for a required version of the program. See journal/rollouts.md.
 //!
-//! A *successor* is a member with that version that has passed its [trial](crate::job_state::JobState::is_on_trial). Without successors nothing happens.
+//! A *successor* is a member with that version that has taken a step, once the version is [proved](crate::job_state::Standing). Without successors nothing happens.
 //!
 //! | a host of another version | it |
 //! | --- | --- |
@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::coordinator::Context;
 use crate::coordinator::shared::fleet::Peer;
+use crate::electorate::Electorate;
 use crate::membership::Proposal;
 use crate::removal::RemovalCause;
 use crate::rollout::Rollout;
@@ -23,12 +24,6 @@ const BATCH: usize = 8;
 
 pub fn has_version(peer: &Peer, version: &str) -> bool {
     peer.hello.program_version.as_deref() == Some(version)
-}
-
-/// Whether workers that join now are on trial: while the hosts run several versions, or the required one lacks successors.
-pub fn needs_trial(cx: &Context) -> bool {
-    let versions = BTreeSet::from_iter(cx.fleet.iter().map(|peer| &peer.hello.program_version));
-    versions.len() > 1 || cx.job.rollout.as_ref().is_some_and(|it| successors(cx, it).count() < cx.job.min_members())
 }
 
 /// Adds the hosts that leave with this step. `proposal` has every other departure.
@@ -81,11 +76,14 @@ pub fn add_replaced(cx: &mut Context, proposal: &mut Proposal) {
 /// The next are tried only when the last have passed.
 pub fn make_room(cx: &Context, proposal: &Proposal) -> Vec<WorkerId> {
     let job = &cx.job;
-    let is_being_tried = |rollout: &Rollout| job.trials.keys().any(|worker| is_new(cx, rollout, worker.host));
+    let is_being_tried =
+        |rollout: &Rollout| job.trials.keys().chain(&job.newcomers).any(|worker| is_new(cx, rollout, worker.host));
     let Some(rollout) = job.rollout.as_ref().filter(|rollout| !is_being_tried(rollout)) else { return Vec::new() };
     let is_other = |host: HostId| cx.fleet.get(host).is_some_and(|peer| !has_version(peer, &rollout.version));
     let members = job.membership.workers().filter(|worker| is_other(worker.host) && !proposal.leave.contains(worker));
-    members.take((job.membership.len() / BATCH).max(1)).collect()
+    let mut members = Vec::from_iter(members);
+    members.sort_by_key(|worker| Electorate::of(job).has_vote(*worker));
+    members.into_iter().take((job.membership.len() / BATCH).max(1)).collect()
 }
 
 pub fn status(cx: &Context) -> Option<RolloutStatus> {
@@ -110,12 +108,12 @@ fn has_notice(cx: &Context, host: HostId) -> bool {
     cx.fleet.get(host).and_then(|peer| peer.roster.as_ref()).is_some_and(|roster| roster.has_notice)
 }
 
-/// The members that have the job's state and stay.
+/// The veterans that stay.
 struct Staying(BTreeMap<HostId, usize>);
 
 impl Staying {
     fn of(cx: &Context, proposal: &Proposal) -> Self {
-        let stays = |worker: &WorkerId| !proposal.leave.contains(worker) && !cx.job.newcomers.contains(worker);
+        let stays = |worker: &WorkerId| !proposal.leave.contains(worker) && Electorate::of(&cx.job).is_veteran(*worker);
         Self(cx.job.membership.hosts.iter().map(|crew| (crew.host.id, crew.workers().filter(stays).count())).collect())
     }
 

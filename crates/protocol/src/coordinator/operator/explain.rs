@@ -12,7 +12,7 @@ use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::{Protection, do_all_disks_fail, retention, why_unprotected};
 use crate::coordinator::ending::finish;
 use crate::coordinator::integrity::{changed_state, tie};
-use crate::coordinator::membership::{admission, rollout};
+use crate::coordinator::membership::{admission, rollout, vacancy};
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving;
 use crate::coordinator::shared::names::some_of;
@@ -195,6 +195,9 @@ fn awaited(cx: &Context, leader: &LeaderView) -> Option<Holdup> {
             "the first snapshot, to be saved to {place}{}",
             detail.unwrap_or_else(|| moving::writes(cx))
         )));
+    }
+    if let Some(reason) = vacancy::describe(cx) {
+        return Some(Awaited::Voter.said_as(reason));
     }
     if let Some(holdup) = leader.result_hashes.holdup(cx) {
         return Some(holdup);

@@ -105,5 +105,6 @@ pub fn disband(state: &mut JobState) {
     state.farewells.extend(state.membership.hosts.iter().map(|crew| (crew.host.id, last)));
     state.membership = Arc::new(Membership { epoch: state.epoch(), ..Membership::default() });
     state.newcomers.clear();
+    state.count_non_voters();
     state.assignment.by_rank.clear();
 }

@@ -43,6 +43,11 @@ pub const MOST_SWAP_DOUBLINGS: u32 = 8;
 pub const AFTER_A_NOTICE: Duration = ms(12_000);
 /// The least time that members whose loops have ended wait for the others.
 pub const AT_THE_END: Duration = ms(10_000);
+/// How long the job waits for a silent host before it does what can't be undone: it ends the workers with an error that the
+/// host might spare them, or lets an unproved version go on alone.
+pub const LONGEST_PAUSE: Duration = ms(35_000);
+/// How long workers without a vote may hold a step up by an evaluation or an excuse.
+pub const EXCUSE_WITHOUT_A_VOTE: Duration = ms(60_000);
 /// Stragglers and hosts with thin lines are let go if the job is this many times as quick without them.
 pub const GAIN: f64 = 1.2;
 /// How long a fleet may be split before its largest part goes on alone. The cap holds while the hosts' reports keep changing.

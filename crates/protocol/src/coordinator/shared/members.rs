@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 
 use super::fleet::Peer;
 use crate::coordinator::Context;
+use crate::electorate::Electorate;
 use crate::membership::HostMembers;
 use crate::message::{Rest, Roster};
 use crate::{HostId, WorkerId};
@@ -13,8 +14,9 @@ use crate::{HostId, WorkerId};
 pub struct Census {
     /// Members on hosts that are heard, waiting for someone.
     pub waiting: usize,
+    pub waiting_voters: usize,
     pub resting: usize,
-    /// A spare has ended its loop at the newest step, and stays until that has a snapshot.
+    /// A spare whose word counts has ended its loop at the newest step, and stays until that has a snapshot.
     pub has_ended_spare: bool,
     /// The attempt must be run again, which waits until every member's host is heard.
     pub is_broken: bool,
@@ -72,6 +74,26 @@ pub fn resting<'a>(cx: &'a Context, crew: &'a HostMembers) -> impl Iterator<Item
     let all = roster.into_iter().flat_map(|roster| &roster.resting);
     let members = all.filter(|(serial, _)| crew.members.iter().any(|member| member.serial == *serial));
     members.map(|&(serial, rest)| (WorkerId { host: crew.host.id, serial }, rest))
+}
+
+/// The members that have said that they are getting on with long work.
+pub fn excused(cx: &Context) -> impl Iterator<Item = WorkerId> + '_ {
+    let peers = cx.fleet.heard(cx.now);
+    peers.flat_map(|peer| peer.beat.excused.iter().map(|&serial| WorkerId { host: peer.info().id, serial }))
+}
+
+/// The voters that take no part in steps, each with its reason.
+pub fn resting_voters(cx: &Context) -> impl Iterator<Item = (WorkerId, Rest)> + '_ {
+    let all = cx.job.membership.hosts.iter().flat_map(|crew| resting(cx, crew));
+    all.filter(|(worker, _)| Electorate::of(&cx.job).has_vote(*worker))
+}
+
+/// The rosters of the hosts that are awake, and whose workers' word counts.
+pub fn heard_rosters(cx: &Context) -> impl Iterator<Item = &Roster> {
+    cx.fleet
+        .awake(cx.now)
+        .filter(|(peer, _)| Electorate::of(&cx.job).admits(peer.info().version))
+        .map(|(_, roster)| roster)
 }
 
 /// Whether a member on this host has had its notice, or the host has said goodbye.

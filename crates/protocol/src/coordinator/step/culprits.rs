@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::electorate::Electorate;
 use crate::job_state::JobState;
 use crate::mismatch::Mismatch;
+use crate::rollout::Version;
 use crate::status::LastMismatch;
 use crate::{HostId, Time, WorkerId};
 
@@ -18,6 +20,8 @@ const RETRIES_OF_DIFFERENT_RESULTS: u32 = 3;
 pub struct Culprits {
     /// The workers that have been named since the last commit.
     named: BTreeSet<WorkerId>,
+    /// Their versions.
+    named_versions: BTreeSet<Version>,
     /// For each tensor that has been in dispute since then, the workers that sided with most members on it.
     sided_with_most: BTreeMap<String, BTreeSet<WorkerId>>,
     /// The mismatches since the last commit that count towards [`RAISED_ON_ALL_AT`].
@@ -34,7 +38,7 @@ pub struct Consequences {
     pub mismatch: Mismatch,
     /// These caught their error, and were wrong again.
     pub remove: BTreeSet<WorkerId>,
-    /// These hosts sent a worker that was wrong from its first step. Its replacement will probably be wrong too.
+    /// These hosts sent a worker that was wrong in its first step, or on trial. Its replacement will probably be wrong too.
     pub suspect_hosts: BTreeSet<HostId>,
 }
 
@@ -47,6 +51,7 @@ impl Culprits {
     /// | a culprit was right about the same tensor before | rank 0 submits more than the others, and there is always a rank 0 |
     ///
     /// Culprits that are only named one after another, since each was late for the mismatch before, show neither.
+    /// Even then, no voter gets the error until a worker of its own version has been named.
     pub fn handle_mismatch(
         &mut self,
         now: Time,
@@ -58,11 +63,13 @@ impl Culprits {
         let others = job.membership.len() - culprits.len();
         let remove = if others > 0 { &culprits & &self.named } else { BTreeSet::new() };
         self.named.extend(&culprits);
+        let crews = culprits.iter().filter_map(|worker| job.membership.host(worker.host));
+        self.named_versions.extend(crews.map(|crew| crew.host.version));
 
         // The veterans have agreed before, and nobody joins a job that can step until it commits. So removing
-        // newcomers ends the mismatches however many there are, as long as enough members remain.
-        let has_veterans = job.membership.len() > job.newcomers.len();
-        let only_newcomers = has_veterans && culprits.is_subset(&job.newcomers);
+        // newcomers and non-voters ends the mismatches however many there are, as long as enough members remain.
+        let electorate = Electorate::of(job);
+        let only_newcomers = electorate.veteran_count() > 0 && !culprits.iter().any(|it| electorate.is_veteran(*it));
         let named_hosts: BTreeSet<HostId> = self.named.iter().map(|worker| worker.host).collect();
         let spares = spares.filter(|spare| !named_hosts.contains(&spare.host)).count();
         let are_needed = others + spares < job.min_members();
@@ -70,7 +77,8 @@ impl Culprits {
         if !only_newcomers || are_needed {
             self.in_a_row += 1;
         }
-        if self.in_a_row >= RAISED_ON_ALL_AT && (are_needed || has_moved) {
+        let binds_all = electorate.weight(culprits.iter().copied()) > 0 && electorate.binds_all(&self.named_versions);
+        if self.in_a_row >= RAISED_ON_ALL_AT && (are_needed || has_moved) && binds_all {
             mismatch.raised_on_all = true;
             // The members are likely to be started again, perhaps with a corrected script.
             self.in_a_row = 0;
@@ -87,8 +95,10 @@ impl Culprits {
         let members: Vec<WorkerId> = job.membership.workers().collect();
         let sided = self.sided_with_most.entry(mismatch.tensor.clone()).or_default();
         let has_moved = mismatch.workers.iter().any(|worker| sided.contains(worker));
-        if let Some((_, ranks)) = mismatch.groups.first().filter(|(_, ranks)| 2 * ranks.len() > members.len()) {
-            sided.extend(ranks.iter().filter_map(|rank| members.get(rank.0 as usize)));
+        let leading = mismatch.groups.iter().take(1).flat_map(|(_, ranks)| ranks);
+        let leading = leading.filter_map(|rank| members.get(rank.0 as usize).copied());
+        if Electorate::of(job).is_majority(leading.clone()) {
+            sided.extend(leading);
         }
         has_moved
     }
@@ -103,6 +113,7 @@ impl Culprits {
         self.different_results = 0;
         self.sided_with_most.clear();
         self.named.clear();
+        self.named_versions.clear();
         self.in_a_row = 0;
     }
 
@@ -135,7 +146,7 @@ impl Culprits {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::mismatch::tests::{judge, record};
+    use crate::mismatch::tests::{judge, record, rollout};
 
     /// Plays attempts of one step, each written as in [`judge`]. For each it gives the ranks that are removed, or
     /// `all` if the error is raised on all. `commit` is an attempt that succeeds.
@@ -194,6 +205,16 @@ mod tests {
         let attempts = ["AAbaa", "AAaba", "AAaab", "AAbaa"];
         assert_eq!(play(4, &attempts), ["", "", "", "2"]);
         assert_eq!(play(5, &attempts[..3]), ["", "", "all"]);
+    }
+
+    #[test]
+    fn another_version_brings_no_error_on_the_rest_even_if_the_job_needs_it() {
+        for is_proved in [false, true] {
+            let (mut culprits, mut job) = (Culprits::default(), rollout("AAABB", 3, is_proved));
+            job.limits.min_workers = 5;
+            let mut play = |_| culprits.handle_mismatch(Time::ZERO, &job, judge("AAABB").0, std::iter::empty());
+            assert!((0..6).map(&mut play).all(|consequences| !consequences.mismatch.raised_on_all));
+        }
     }
 
     #[test]

@@ -4,7 +4,7 @@
 //! for giving up. Here the attempts are counted for the samples, and all workers get an error.
 //!
 //! A faulty host or worker doesn't count, since it takes several of each, and one that is restarted is not another. Nor does
-//! a data server that is down, since other samples must be consumed meanwhile.
+//! a data server that is down, since other samples must be consumed meanwhile. Nor does a worker without a vote.
 //!
 //! The count stays until the sample is consumed, so restarted workers fail again at its first try.
 
@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use crate::clock::ms;
 use crate::cursor::Samples;
+use crate::electorate::Electorate;
 use crate::job_state::JobState;
 use crate::{DiskId, Serial, Step, Time, WorkerId};
 
@@ -71,8 +72,8 @@ impl Suspect {
 
     fn is_established(&self, now: Time, job: &JobState) -> bool {
         self.steps.len() == LEAST_HOSTS_AND_STEPS
-            && self.workers >= job.membership.len().min(LEAST_HOSTS_AND_STEPS)
-            && self.hosts.len() >= job.membership.hosts.len().min(LEAST_HOSTS_AND_STEPS)
+            && self.workers >= Electorate::of(job).voter_count().min(LEAST_HOSTS_AND_STEPS)
+            && self.hosts.len() >= Electorate::of(job).host_count().min(LEAST_HOSTS_AND_STEPS)
             && now.saturating_sub(self.since) >= LEAST_TIME
     }
 }
@@ -139,6 +140,9 @@ impl FailingSamples {
 
     fn count_failure(&mut self, now: Time, job: &JobState, worker: WorkerId) -> Option<&mut Suspect> {
         let (_, hand) = job.membership.workers().zip(&job.assignment.by_rank).find(|(member, _)| *member == worker)?;
+        if !Electorate::of(job).has_vote(worker) {
+            return None;
+        }
         self.suspects.retain_mut(|suspect| {
             suspect.samples = job.cursor.unconsumed(&suspect.samples);
             !suspect.samples.is_empty()
@@ -182,7 +186,7 @@ mod tests {
 
     use super::*;
     use crate::membership::Member;
-    use crate::mismatch::tests::record;
+    use crate::mismatch::tests::{record, rollout};
 
     /// Plays a job of three hosts, with one event every 20 s. A digit is an abort by that rank while it has sample 0, `+` an
     /// agreed step without that sample, and `!` one with it. Returns whether the last abort has blamed the sample.
@@ -206,6 +210,21 @@ mod tests {
     #[test]
     fn a_sample_is_blamed_only_if_it_fails_on_several_hosts_while_others_are_consumed() {
         assert_eq!(["0+1+2", "012012", "0+0+1+1", "0+1!2"].map(is_blamed), [true, false, false, false]);
+    }
+
+    #[test]
+    fn workers_without_a_vote_get_no_sample_blamed() {
+        for is_proved in [false, true] {
+            let (mut failing, mut job) = (FailingSamples::default(), rollout("AAAAA", 2, is_proved));
+            let sample = Samples::from_iter(std::iter::once(0..1));
+            (job.cursor.next, job.cursor.owed, job.assignment.by_rank) = (9, sample.clone(), vec![sample; 5]);
+            let new = Vec::from_iter(job.membership.workers().skip(2));
+            let is_blamed = (0..9).any(|turn| {
+                job.agreed = job.agreed.next();
+                failing.handle_abort(ms(turn * 20_000), &job, new[turn as usize % 3]).is_some()
+            });
+            assert_eq!(is_blamed, is_proved);
+        }
     }
 
     #[test]

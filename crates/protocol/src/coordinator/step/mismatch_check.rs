@@ -87,8 +87,7 @@ impl MismatchCheck {
         let Some(reported) = self.reported.as_ref().filter(|all| all.len() == membership.hosts.len()) else { return };
         let submissions: Vec<&Submissions> =
             membership.hosts.iter().flat_map(|crew| &reported[&crew.host.id]).collect();
-        let step = cx.job.agreed.next();
-        let Some(case) = Case::new(step, membership, &cx.job.newcomers, &submissions, catalogue) else { return };
+        let Some(case) = Case::new(&cx.job, &submissions, catalogue) else { return };
         self.ask_at = None;
         if let Some(mismatch) = case.judge() {
             let computing = submissions.iter().any(|member| member.phase == WorkerPhase::Computing);

@@ -3,11 +3,12 @@
 //! One such step is agreed like any other, and `apply` may skip it. A bad sample or a loss scale that is too high
 //! causes those, and no worker is to blame. A new leader starts counting again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crate::clock::ms;
 use crate::coordinator::Context;
+use crate::electorate::Electorate;
 use crate::job_state::JobState;
 use crate::membership::Proposal;
 use crate::message::{Gradients, ToHost};
@@ -64,11 +65,16 @@ impl NonFiniteSteps {
     pub fn judge(&self, job: &JobState, unusual: &UnusualGradients) -> Option<Objection> {
         let sources = sources(job, unusual);
         let first = sources.first()?;
+        let electorate = Electorate::of(job);
         // If the data or the model is the cause, no member stays clean for long.
-        let is_any_clean = finite_members(job, unusual).any(|worker| self.clean_steps.get(&worker) >= Some(&STRIKES));
-        let is_faulty = |source: &&Source| self.suspects.get(&source.worker) >= Some(&(STRIKES * STEPS_PER_STRIKE));
+        let clean = finite_members(job, unusual).filter(|worker| self.clean_steps.get(worker) >= Some(&STRIKES));
+        let witness = clean.max_by_key(|worker| electorate.has_vote(*worker));
+        let is_faulty = |source: &&Source| {
+            self.suspects.get(&source.worker) >= Some(&(STRIKES * STEPS_PER_STRIKE))
+                && witness.is_some_and(|witness| electorate.binds(witness, source.worker))
+        };
         let faulty = Vec::from_iter(sources.iter().filter(is_faulty).map(|it| (it.worker, faulty_worker_error(it))));
-        if is_any_clean && !faulty.is_empty() {
+        if !faulty.is_empty() {
             return Some(Objection::Faulty(faulty));
         }
         let Run { steps, start } = self.run.as_ref().filter(|run| run.steps >= MOST_IN_A_ROW)?;
@@ -134,6 +140,11 @@ pub fn give_up(cx: &mut Context, faulty: Vec<(WorkerId, String)>) -> Proposal {
         cx.send(worker.host, ToHost::Faulty(worker.serial, error));
     }
     proposal
+}
+
+/// The members on trial that have added no finite gradients to the open attempt.
+pub fn untested(job: &JobState, unusual: &UnusualGradients) -> BTreeSet<WorkerId> {
+    unusual.keys().copied().filter(|worker| job.is_on_trial(*worker)).collect()
 }
 
 fn finite_members(job: &JobState, unusual: &UnusualGradients) -> impl Iterator<Item = WorkerId> {

@@ -174,7 +174,14 @@ mod tests {
             }
             let step = job.next_step(Vec::new(), 0, 0, Default::default()).into();
             let typical_ms = times.iter().max().unwrap().as_millis() as u32;
-            let body = Body::Agree { step, proposal: None, listeners: Vec::new(), typical_ms, costs };
+            let body = Body::Agree {
+                step,
+                proposal: None,
+                listeners: Vec::new(),
+                typical_ms,
+                costs,
+                untested: Default::default(),
+            };
             job.apply(&job.entry(body)).unwrap();
         }
         (changes, least_s / took_s)

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use super::negotiation::Negotiation;
 use crate::coordinator::{Action, Context};
+use crate::electorate::Electorate;
 use crate::message::ToHost;
 use crate::saved::AgreedStep;
 use crate::scalars::Collector;
@@ -46,7 +47,9 @@ impl Timing {
         } else {
             median(recent().map(last_attempt))
         };
-        typical.unwrap_or(cx.job.typical_ms)
+        // Non-voters that skip their work must not shorten the voters' time limits.
+        let least = if Electorate::of(&cx.job).has_non_voters() { cx.job.typical_ms } else { 0 };
+        typical.unwrap_or(cx.job.typical_ms).max(least)
     }
 
     pub fn handle_agreed(&mut self, cx: &mut Context, step: &AgreedStep, negotiation: Option<&mut Negotiation>) {

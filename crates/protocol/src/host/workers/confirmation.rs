@@ -14,11 +14,12 @@ use std::time::Duration;
 use super::Worker;
 use crate::audit::Hashes;
 use crate::clock::ms;
+use crate::electorate::Electorate;
 use crate::host::{Context, Host};
 use crate::job_state::Dispute;
 use crate::local::ToWorker;
 use crate::message::ToLeader;
-use crate::{AttemptId, Serial, Step, Time};
+use crate::{AttemptId, Serial, Step, Time, WorkerId};
 
 /// The question is repeated, since the link or the leader may have been replaced.
 const ASK_EVERY: Duration = ms(250);
@@ -44,9 +45,10 @@ impl Worker {
         let job = &cx.job;
         let saved = if question.step == self.reached { self.saved_hash(cx) } else { job.hash_after(question.step) };
         let is_undisputed = job.dispute == Dispute::None && !job.is_checked_by_spares();
+        let is_alone = !job.had_several_members() && Electorate::of(job).has_vote(WorkerId { host: cx.id(), serial });
         if saved.is_some() || question.step != job.agreed {
             self.answer_question(cx, serial, saved);
-        } else if self.computed == Some(job.last_agreed) && !job.had_several_members() && is_undisputed {
+        } else if self.computed == Some(job.last_agreed) && is_alone && is_undisputed {
             self.answer_question(cx, serial, question.hashes.whole());
         } else if (self.is_leaving() || self.is_done()) && cx.since(question.since) >= self.commit_patience(cx) {
             self.answer_question(cx, serial, None);

@@ -10,6 +10,7 @@
 //! | it is a learner's that no hash has checked, and the saved data can be fetched from nowhere | is kept, and the leader treats it as a lone replay |
 
 use super::Worker;
+use crate::electorate::Electorate;
 use crate::host::learning::supply::Supply;
 use crate::host::learning::trial_read::TrialRead;
 use crate::host::{Context, Host};
@@ -54,8 +55,7 @@ impl Worker {
                 record.dispute != Dispute::Unconfirmed && self.opinion.attempt() == Some(record.last_agreed);
             return has_computed || may_be_contradicted || may_have_objected;
         }
-        let is_veteran = record.membership.contains(id) && !record.newcomers.contains(&id);
-        has_computed && (is_veteran || self.waits_at(cx).is_some())
+        has_computed && (Electorate::of(record).is_veteran(id) || self.waits_at(cx).is_some())
     }
 
     /// The hash of its state, if that is of a lone replay which it has been told to repeat.

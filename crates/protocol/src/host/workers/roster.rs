@@ -9,6 +9,7 @@ use crate::host::learning::supply;
 use crate::host::persist::whole_copy::{self, WholeCopy};
 use crate::membership::Member;
 use crate::message::{Exempt, Rest, Roster};
+use crate::rollout::Version;
 use crate::{Serial, Step, WorkerId};
 
 /// How long workers that have caught up wait for their host's others, so that they join in one epoch.
@@ -35,9 +36,9 @@ impl Host {
     /// other members may not go on either.
     pub fn handle_changed_state(&mut self, serial: Serial, is_program_wrong: bool) {
         let (record, worker) = (&self.cx.job, WorkerId { host: self.cx.id(), serial });
-        let is_veteran = record.membership.contains(worker) && !record.newcomers.contains(&worker);
+        let took_last_step = record.membership.contains(worker) && !record.newcomers.contains(&worker);
         self.changed_state_at = Some(self.cx.now);
-        if is_veteran || self.workers.get(&serial).is_some_and(|it| it.computed == Some(record.last_agreed)) {
+        if took_last_step || self.workers.get(&serial).is_some_and(|it| it.computed == Some(record.last_agreed)) {
             self.changed_state_after = Some(record.last_agreed);
             self.wrong_program_after = is_program_wrong.then_some(record.last_agreed).or(self.wrong_program_after);
         }
@@ -50,6 +51,7 @@ impl Host {
 
     /// `--program-version`. It is to be called before the host is linked to any coordinator.
     pub fn handle_program_version(&mut self, version: Option<String>) {
+        self.cx.info.version = Version::of(version.as_deref());
         self.program_version = version;
     }
 

@@ -191,7 +191,8 @@ mod tests {
         let members = workers.len() as u32;
         let mut proof = Proof::new(comparison, (0..members).map(worker));
         for (letter, member) in workers.chars().zip(0..).filter(|(letter, _)| *letter != 'l') {
-            let duty = if comparison == Comparison::Whole { Duty::Whole } else { Duty::Share { member, members } };
+            let duty =
+                if comparison == Comparison::Whole { Duty::Whole } else { Duty::Share { member, members, hashers: 2 } };
             let block_hash = if matches!(letter, 'w' | 'f') { WRONG } else { RIGHT } / 4;
             let hashes = Plan::new(Step(1), duty, 4).hashes(4, |blocks| block_hash * (blocks.end - blocks.start));
             proof.handle_answer(worker(member), (letter != 'g').then_some(hashes), letter == 'f');

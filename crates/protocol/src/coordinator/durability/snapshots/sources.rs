@@ -13,6 +13,7 @@ use crate::coordinator::durability::piece_map::{Counting, PieceMap, is_state_onl
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::shared::fleet::{Peer, StoreAccess};
 use crate::cursor::Beginning;
+use crate::electorate::Electorate;
 use crate::membership::HostInfo;
 use crate::message::{Rest, Sink, WholeCopyOrder};
 use crate::reserve::AppliedStep;
@@ -204,7 +205,7 @@ fn spares_to_ask(cx: &Context, step: Step) -> impl Iterator<Item = (&Peer, Vec<S
 /// The first to get there would otherwise be believed by itself.
 pub fn awaits_replays(cx: &Context) -> bool {
     let job = &cx.job;
-    let is_vouched_for = job.hash_after(job.agreed).is_some() || job.membership.len() > job.newcomers.len();
+    let is_vouched_for = job.hash_after(job.agreed).is_some() || job.veteran_count() > 0;
     !is_vouched_for && cx.fleet.awake(cx.now).any(|(_, roster)| roster.coming > 0 || !roster.candidates.is_empty())
 }
 
@@ -257,7 +258,8 @@ fn able_members(cx: &Context, veterans_only: bool, even_shunned: bool) -> Copier
     let is_able = |peer: &Peer| {
         peer.can_write(cx.sink()) && !is_gone(cx, peer.info().id) && (even_shunned || cx.now >= peer.shunned_until)
     };
-    let trusted = |worker: &WorkerId| (!veterans_only || !job.newcomers.contains(worker)) && !is_spent(cx, *worker);
+    let trusted =
+        |worker: &WorkerId| (!veterans_only || Electorate::of(job).is_veteran(*worker)) && !is_spent(cx, *worker);
     let able = job.membership.hosts.iter().filter(|crew| cx.fleet.get(crew.host.id).is_some_and(is_able));
     able.map(|crew| (crew.host.clone(), Vec::from_iter(crew.workers().filter(trusted).map(|worker| worker.serial))))
         .filter(|(_, workers)| !workers.is_empty())
@@ -268,7 +270,7 @@ fn able_members(cx: &Context, veterans_only: bool, even_shunned: bool) -> Copier
 fn is_spent(cx: &Context, worker: WorkerId) -> bool {
     let roster = || cx.fleet.get(worker.host).and_then(|peer| peer.roster.as_ref());
     cx.job.must_replay()
-        && !cx.job.newcomers.contains(&worker)
+        && Electorate::of(&cx.job).is_veteran(worker)
         && roster().is_some_and(|it| it.resting.contains(&(worker.serial, Rest::Left)))
 }
 

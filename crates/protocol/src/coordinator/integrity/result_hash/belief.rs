@@ -69,7 +69,8 @@ impl ResultHashes {
 
     /// Whether two workers agree on the whole result, with the survivor or against it. That needs no replay.
     fn has_two_alike(&self, job: &JobState) -> bool {
-        self.is_seconded(job) || self.whole_hashes().majority().is_some() || self.audit.confirmed_without(&[]).is_some()
+        let agreed = || self.audit.confirmed_without(&[]).filter(|hash| self.audit.is_backed(job, *hash));
+        self.is_seconded(job) || self.whole_hashes().majority(job).or_else(agreed).is_some()
     }
 
     fn awaited_host(&self, cx: &Context) -> Option<HostId> {
@@ -79,7 +80,7 @@ impl ResultHashes {
     /// Whether another worker has the only veteran's hash of the whole result, which is as much as any result needs.
     pub(super) fn is_seconded(&self, job: &JobState) -> bool {
         let whole = self.whole_hashes();
-        whole.of_veterans(job).sum().is_some_and(|own| whole.majority() == Some(own) || self.replays.contains(&own))
+        whole.of_veterans(job).sum().is_some_and(|own| whole.majority(job) == Some(own) || self.replays.contains(&own))
     }
 
     pub fn is_contested(&self, job: &JobState) -> bool {

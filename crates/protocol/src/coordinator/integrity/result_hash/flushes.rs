@@ -5,8 +5,8 @@
 //! | the members' reports, with the whole hashes of those who ask | the answer |
 //! | --- | --- |
 //! | have made the hash known | that hash |
-//! | agree, two on each block | their sum |
-//! | have one whole hash from more than half of the members | that hash |
+//! | agree, two on each block, and more than are still awaited | their sum |
+//! | have one whole hash from more than half of the voters | that hash |
 //! | lack that of a member which is awake | waits, as members do at the end of a loop |
 //! | differ | none |
 //! | are of a step with one member | their sum |
@@ -15,12 +15,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use super::{ResultHashes, veterans};
+use super::{ResultHashes, awaited_reports};
 use crate::audit::{Audit, Hashes, time_to_hash};
 use crate::clock::ms;
 use crate::coordinator::shared::lateness::wait_at_end;
 use crate::coordinator::{Action, Context};
-use crate::job_state::Dispute;
+use crate::electorate::Electorate;
+use crate::job_state::{Dispute, JobState};
 use crate::message::ToHost;
 use crate::{AttemptId, HostId, Time, WorkerId};
 
@@ -83,13 +84,17 @@ impl ResultHashes {
         }
         let mut all = self.audit.clone();
         all.merge(self.flushes.hashes.clone());
-        let common = all.confirmed_without(&[]).or_else(|| absolute_majority(&all, cx.job.veteran_count()));
+        let hashing = time_to_hash(all.state_bytes());
+        let is_overdue = cx.since(self.flushes.since) >= wait_at_end(cx) + hashing;
+        let awaited = if is_overdue { 0 } else { awaited_reports(cx, &all) };
+        let common = all
+            .confirmed_without(&[])
+            .filter(|_| all.of_voters(&cx.job).outnumbers(awaited))
+            .or_else(|| absolute_majority(&all, &cx.job));
         if let Some(hash) = common.filter(|hash| all.is_backed(&cx.job, *hash)) {
             return Verdict::Hash(hash);
         }
-        let hashing = time_to_hash(all.state_bytes());
-        let is_expected = veterans(&cx.job).any(|worker| all.get(worker).is_none() && is_awake(cx, worker));
-        if is_expected && cx.since(self.flushes.since) < wait_at_end(cx) + hashing {
+        if awaited > 0 {
             self.flushes.expected = cx.now;
             return Verdict::Open;
         }
@@ -97,20 +102,15 @@ impl ResultHashes {
             return Verdict::Unconfirmed;
         }
         match all.sum() {
-            Some(hash) if !cx.job.had_several_members() => Verdict::Hash(hash),
+            Some(hash) if !cx.job.had_several_members() && all.is_backed(&cx.job, hash) => Verdict::Hash(hash),
             _ if cx.since(self.flushes.expected) < GRACE + hashing => Verdict::Open,
             _ => Verdict::Unconfirmed,
         }
     }
 }
 
-fn absolute_majority(audit: &Audit, members: usize) -> Option<u64> {
-    let hash = audit.majority()?;
-    let votes = audit.workers().filter(|worker| audit.get(*worker).and_then(Hashes::whole) == Some(hash)).count();
-    (2 * votes > members.max(audit.len())).then_some(hash)
-}
-
-fn is_awake(cx: &Context, worker: WorkerId) -> bool {
-    let peer = cx.fleet.get(worker.host).filter(|_| cx.fleet.is_heard(cx.now, worker.host));
-    peer.is_some_and(|peer| peer.beat.silent.iter().all(|(serial, _)| *serial != worker.serial))
+fn absolute_majority(audit: &Audit, job: &JobState) -> Option<u64> {
+    let (hash, electorate) = (audit.majority(job)?, Electorate::of(job));
+    let votes = electorate.weight(audit.by_whole_hash().remove(&hash)?);
+    (2 * votes > job.veteran_count().max(electorate.weight(audit.workers()))).then_some(hash)
 }

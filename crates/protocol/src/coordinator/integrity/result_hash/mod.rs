@@ -4,13 +4,14 @@
 //! | the reports | what follows |
 //! | --- | --- |
 //! | cover every block | the members are told, and let their loops have the state |
-//! | agree, two on each block | the hash is known |
+//! | agree, two on each block, and more than there are awake veterans that have yet to report | the hash is known |
 //! | of two members differ | a dispute goes into the ledger, and then the hashes, in case those members are lost |
 //! | the same, and no majority decides | see [`super::tie`] and [`JobState::must_replay`] |
 //! | the same, with one veteran at most | a majority decides, or else they are a [`Contest`] until a trial read allows a dispute |
 //! | of the only veteran, of a step with several members | see [`super::unconfirmed_result`] |
 //! | of members that are gone, and a lone replay gives another | the same for the worker that replayed |
 //! | are missing or disputed, and one worker has replayed the step | see [`super::lone_replay`] |
+//! | of non-voters | they can second a voter's, and make a lone one replay if there is a log, but decide nothing |
 //! | of the step's only member | it is known, unless there is a dispute |
 //! | the same under `--max-workers 1`, while a spare follows | it waits a while for that spare's hash |
 //! | of that member and of every spare differ | a dispute, if the saved data can rebuild the state |
@@ -29,12 +30,13 @@ use super::returning_members::ReturningMembers;
 use super::second_opinion;
 use super::tie::TieRead;
 use super::unconfirmed_result::TrialRead;
-use crate::audit::{Audit, Coverage, Finding, SMALL_STATE_BYTES, veterans};
+use crate::audit::{Audit, Coverage, Finding, SMALL_STATE_BYTES};
 use crate::clock::ms;
 use crate::commit::ResultHash;
 use crate::coordinator::Context;
 use crate::coordinator::durability::{Protection, ReportedHashes};
 use crate::coordinator::shared::lateness::usual_lateness;
+use crate::electorate::Electorate;
 use crate::job_state::{Cause, Contest, Dispute, JobState, Replay};
 use crate::message::ToHost;
 use crate::{AttemptId, Time, WorkerId};
@@ -124,13 +126,15 @@ impl ResultHashes {
         if self.audit.is_empty() {
             self.since = cx.now;
         }
+        let audit = if cx.job.standing.lone_step == Some(attempt) { audit.of_voters(&cx.job) } else { audit };
         let was_complete = self.coverage.is_complete();
         self.coverage.add(&audit);
         self.audit.merge(audit);
         self.replays.extend(replays.iter().map(|replay| replay.hash));
         self.reported_replays.extend(replays);
         self.added_in = None;
-        self.first_sum = self.first_sum.or(sum);
+        // The operator may have stopped a host in order to be rid of its part in that sum.
+        self.first_sum = self.first_sum.or(sum.filter(|_| !self.is_accepted));
         if !was_complete
             && self.coverage.is_complete()
             && let Some(sum) = self.audit.sum()
@@ -158,7 +162,7 @@ impl ResultHashes {
 
     /// Judges the hashes with which all members have ended the open attempt.
     pub fn judge(&mut self, cx: &Context, audit: &Audit) -> Finding {
-        self.note_later_hashes(&cx.job, audit);
+        self.note_later_hashes(cx, audit);
         let (known, record) = (self.known(cx), &cx.job);
         let finding = audit.judge_against(record, known);
         let reported = known.or_else(|| self.unconfirmed(record)).filter(|_| record.dispute == Dispute::None);
@@ -183,10 +187,13 @@ impl ResultHashes {
         }
     }
 
-    fn note_later_hashes(&mut self, job: &JobState, audit: &Audit) {
+    fn note_later_hashes(&mut self, cx: &Context, audit: &Audit) {
+        let job = &cx.job;
         if job.veteran_count() < 2 {
             self.follow(job);
-            self.later.merge(audit.of_whole_states());
+            // The ledger doesn't know the versions of spares, so they would be taken for voters.
+            let is_heard = |host| cx.fleet.get(host).is_none_or(|peer| Electorate::of(job).admits(peer.info().version));
+            self.later.merge(audit.of_whole_states().of_workers(|it| job.is_on_trial(it) || is_heard(it.host)));
             self.added_in.take_if(|_| self.is_one_hash_enough);
         }
     }
@@ -226,7 +233,7 @@ impl ResultHashes {
                 || whole.is_contradictory()
                 || whole.sum().is_some_and(is_replayed_otherwise)
             {
-                self.confirmed = whole.majority();
+                self.confirmed = whole.majority(job);
                 (self.is_contested, self.is_dispute_due) = (self.confirmed.is_none(), false);
                 return;
             }
@@ -241,7 +248,13 @@ impl ResultHashes {
             self.confirmed = self.audit.confirmed_without(&[]).filter(|hash| self.audit.is_backed(job, *hash));
         } else if self.confirmed.is_none() {
             // One that was removed may have drifted. The next step would not ask it either.
-            self.confirmed = self.audit.confirmed(job).or_else(|| self.audit.of_veterans(job).confirmed(job));
+            let awaited = awaited_reports(cx, &self.audit);
+            let confirmed = |audit: &Audit| {
+                audit.confirmed(job).filter(|_| awaited == 0 || audit.of_voters(job).outnumbers(awaited))
+            };
+            self.confirmed = confirmed(&self.audit).or_else(|| confirmed(&self.audit.of_veterans(job)));
+            // Those may fall silent.
+            self.added_in.take_if(|_| awaited > 0 && self.confirmed.is_none());
         }
     }
 
@@ -309,6 +322,15 @@ impl ResultHashes {
         (is_uncommitted || follows_snapshot || is_in_snapshot || is_awaited || is_late)
             .then_some(ResultHash { attempt: self.attempt, hash })
     }
+}
+
+/// How many veterans are awake, and have no hash among these. The first to report may all be on one host with a stale program.
+fn awaited_reports(cx: &Context, reports: &Audit) -> usize {
+    let is_awake = |worker: &WorkerId| {
+        let peer = cx.fleet.get(worker.host).filter(|_| cx.fleet.is_heard(cx.now, worker.host));
+        peer.is_some_and(|peer| peer.beat.silent.iter().all(|(serial, _)| *serial != worker.serial))
+    };
+    Electorate::of(&cx.job).veterans().filter(|worker| reports.get(*worker).is_none()).filter(is_awake).count()
 }
 
 /// Whether the disks that are here lack a piece, so that only a new snapshot lets the job go on.

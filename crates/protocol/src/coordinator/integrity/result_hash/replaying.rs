@@ -1,6 +1,6 @@
 //! The way to a replay of the newest step: the trial read, the wait for another worker, and when the replay is due.
 
-use super::{ResultHashes, awaits_snapshot, veterans};
+use super::{ResultHashes, awaits_snapshot};
 use crate::coordinator::Context;
 use crate::coordinator::integrity::lone_replay::LoneReplay;
 use crate::coordinator::integrity::second_opinion;
@@ -10,6 +10,7 @@ use crate::coordinator::integrity::unconfirmed_result::{
 };
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving::FailedDownloads;
+use crate::electorate::Electorate;
 use crate::job_state::{Cause, JobState, Replay};
 use crate::{AttemptId, HostId, WorkerId};
 
@@ -90,7 +91,7 @@ impl ResultHashes {
             return;
         }
         let reader = self.trial_read.as_ref().map(|read| read.worker);
-        let survivor = reader.or_else(|| veterans(&cx.job).next());
+        let survivor = reader.or_else(|| Electorate::of(&cx.job).veterans().next());
         let has_left = survivor.is_some_and(|worker| has_left_with_its_disk(cx, worker.host));
         // The read goes on if only the worker is lost, since its host may hold a snapshot of the only copy.
         self.trial_read.take_if(|read| !cx.fleet.is_heard(cx.now, read.worker.host));
@@ -114,7 +115,11 @@ impl ResultHashes {
     /// The saved data may come back. The veteran's host keeps trying to read it, since that worker would replay the step.
     fn keep_reading(&mut self, cx: &mut Context) {
         let (record, is_heard) = (&cx.job, |worker: &WorkerId| cx.fleet.is_heard(cx.now, worker.host));
-        let reader = veterans(record).chain(self.audit.workers()).chain(record.membership.workers()).find(is_heard);
+        let reader = Electorate::of(record)
+            .veterans()
+            .chain(self.audit.workers())
+            .chain(record.membership.workers())
+            .find(is_heard);
         if self.trial_read.as_ref().map(|read| read.worker) != reader {
             self.trial_read = reader.map(|worker| TrialRead::new(cx.now, worker));
         }

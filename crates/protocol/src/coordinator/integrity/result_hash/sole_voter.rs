@@ -10,6 +10,7 @@ use crate::coordinator::durability::ReportedHashes;
 use crate::coordinator::integrity::lone_replay::LoneReplay;
 use crate::coordinator::integrity::second_opinion;
 use crate::coordinator::integrity::unconfirmed_result::TrialRead;
+use crate::electorate::Electorate;
 use crate::job_state::{Dispute, JobState, Replay};
 
 impl ResultHashes {
@@ -29,6 +30,11 @@ impl ResultHashes {
         let sole_hash = self.sole_hash.filter(|(worker, hash)| self.has_another_replayed(*worker, *hash));
         let is_confirmed = |hash: &u64| self.replays.contains(hash) && self.audit.is_backed(job, *hash);
         self.audit.sum().filter(is_confirmed).or(sole_hash.map(|(_, hash)| hash))
+    }
+
+    /// In a contest, the shares of both sides may add up to a sum that neither has.
+    fn are_reports_usable(&self, job: &JobState) -> bool {
+        self.is_wanted(job) && !job.must_replay() && !self.is_contested(job)
     }
 
     fn has_another_replayed(&self, worker: WorkerId, hash: u64) -> bool {
@@ -68,7 +74,7 @@ impl ResultHashes {
             return None;
         }
         self.follow(job);
-        self.note_later_hashes(job, audit);
+        self.note_later_hashes(cx, audit);
         if self.known(cx).is_some() || !self.needs_second_hash(job) {
             return None;
         }
@@ -89,7 +95,7 @@ impl ResultHashes {
 
 impl ReportedHashes for ResultHashes {
     fn unconfirmed(&self, job: &JobState) -> Option<u64> {
-        let is_usable = self.is_wanted(job) && !job.must_replay();
+        let is_usable = self.are_reports_usable(job);
         let first_sum = || self.first_sum.filter(|_| job.dispute == Dispute::None && !self.audit.is_contradictory());
         let sum =
             is_usable.then(|| self.audit.sum().or_else(|| self.audit.of_veterans(job).sum()).or_else(first_sum))?;
@@ -97,18 +103,14 @@ impl ReportedHashes for ResultHashes {
     }
 
     fn possible(&self, job: &JobState) -> BTreeSet<u64> {
-        if !self.is_wanted(job) || job.must_replay() {
+        if !self.are_reports_usable(job) {
             return BTreeSet::new();
         }
-        if job.is_judged_by_established() {
-            return self.audit.of_workers(|worker| !job.is_on_trial(worker)).possible_sums();
-        }
-        self.audit.possible_sums().into_iter().chain(self.first_sum).collect()
+        self.audit.of_voters(job).possible_sums().into_iter().chain(self.first_sum).collect()
     }
 
     fn has_computed(&self, job: &JobState, worker: WorkerId) -> bool {
-        let is_veteran = job.membership.contains(worker) && !job.newcomers.contains(&worker);
-        is_veteran || self.audit.get(worker).is_some()
+        Electorate::of(job).is_veteran(worker) || self.audit.get(worker).is_some()
     }
 
     fn sole_voter(&mut self, cx: &Context, audit: &Audit) -> Option<WorkerId> {

@@ -8,6 +8,7 @@ use crate::coordinator::membership::verdict::Verdict;
 use crate::coordinator::shared::lateness::wait_at_end;
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::members::Census;
+use crate::electorate::Electorate;
 use crate::membership::Proposal;
 use crate::message::Rest;
 use crate::removal::RemovalCause;
@@ -24,7 +25,9 @@ impl EndedLoops {
     pub fn add_stuck_after_stop(&mut self, cx: &Context, late: &LateMembers, census: Census, proposal: &mut Proposal) {
         let job = &cx.job;
         // After a finish, the others may have begun another loop.
-        let do_members_wait = census.resting > 0 && (job.stopped || (!job.finished && is_ending(cx, census)));
+        let do_members_wait = census.resting > 0
+            && members::resting_voters(cx).next().is_some()
+            && (job.stopped || (!job.finished && is_ending(cx)));
         let do_spares_wait = census.has_ended_spare && !job.finished;
         // A loop ends only once its steps are committed.
         let do_others_wait = (do_members_wait || do_spares_wait) && cx.committed.step >= job.agreed;
@@ -53,7 +56,7 @@ impl EndedLoops {
     }
 }
 
-/// Whether the members that rest should end the job without the others, who may hang or may only be evaluating.
+/// Whether the voters that rest should end the job without the others, who may hang or may only be evaluating.
 ///
 /// | those who rest | when |
 /// | --- | --- |
@@ -63,11 +66,10 @@ impl EndedLoops {
 /// | fewer, who have all left early | never, since the job seems to go on |
 ///
 /// Those who have left early are usually let go before any of these waits is over: see [`crate::coordinator::ending::early_leavers`].
-fn is_ending(cx: &Context, census: Census) -> bool {
-    let membership = &cx.job.membership;
-    let rests = || membership.hosts.iter().flat_map(|crew| members::resting(cx, crew)).map(|(_, rest)| rest);
-    let is_overdue = cx.fleet.awake(cx.now).any(|(_, roster)| roster.is_end_overdue);
-    if 2 * census.resting >= membership.len() {
+fn is_ending(cx: &Context) -> bool {
+    let rests = || members::resting_voters(cx).map(|(_, rest)| rest);
+    let is_overdue = members::heard_rosters(cx).any(|roster| roster.is_end_overdue);
+    if Electorate::of(&cx.job).is_half(members::resting_voters(cx).map(|(worker, _)| worker)) {
         is_overdue || !finish::is_deserted_by(cx, rests())
     } else {
         is_overdue && rests().any(|rest| rest == Rest::Ended)

@@ -16,6 +16,7 @@ use crate::coordinator::shared::limits::{MOST_DOUBLINGS, RETURNING};
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::members::Census;
 use crate::cursor::Samples;
+use crate::electorate::Electorate;
 use crate::membership::{HostMembers, Proposal};
 use crate::removal::RemovalCause;
 use crate::shares::Cost;
@@ -181,9 +182,10 @@ impl LateMembers {
         proposal: &mut Proposal,
         blamed: &mut Vec<WorkerId>,
     ) {
-        let members = cx.job.assignment.by_rank.len();
-        let idle = activities(cx).filter(|(_, activity)| *activity == Activity::Idle).count();
-        let most_wait = census.waiting > idle && 2 * (census.waiting - idle) + idle >= members;
+        let electorate = Electorate::of(&cx.job);
+        let idle = idle_voters(cx).count();
+        let done = census.waiting_voters.saturating_sub(idle);
+        let most_wait = done > 0 && 2 * done + idle >= electorate.voter_count();
         self.most_waiting_since = most_wait.then(|| self.most_waiting_since.unwrap_or(cx.now));
         let Some(waited) = self.most_waiting_since.map(|since| cx.since(since)) else { return };
         if waited >= LEAST_LAG {
@@ -202,7 +204,7 @@ impl LateMembers {
         if 2 * waited >= limit {
             self.last_waiting.extend(waiting(cx).map(|worker| (worker, cx.now)));
         }
-        if waited < limit || cx.job.typical_ms == 0 || cx.job.newcomers.len() == members || self.awaits_replay(cx) {
+        if waited < limit || cx.job.typical_ms == 0 || electorate.veteran_count() == 0 || self.awaits_replay(cx) {
             return;
         }
         let mut late = Vec::new();
@@ -291,7 +293,7 @@ impl LateMembers {
         blamed: &mut Vec<WorkerId>,
     ) {
         let those = |wanted| activities(cx).filter(move |(_, activity)| *activity == wanted).map(|(worker, _)| worker);
-        let timeouts = those(Activity::Idle).filter_map(|it| cx.fleet.get(it.host)?.roster.as_ref()?.shortest_timeout);
+        let timeouts = idle_voters(cx).filter_map(|it| cx.fleet.get(it.host)?.roster.as_ref()?.shortest_timeout);
         let Some(timeout) = timeouts.min() else {
             self.idle_since.take_if(|_| those(Activity::Unknown).next().is_none());
             return;
@@ -341,9 +343,8 @@ pub fn overdue_after(cx: &Context) -> Duration {
 /// Whether members without samples take over from late ones, which starts every `timeout` again. That can't go on for
 /// ever, since each removal in a step doubles the wait before the next.
 pub fn is_takeover(cx: &Context, proposal: &Proposal) -> bool {
-    let is_any = |wanted| activities(cx).any(|(_, activity)| activity == wanted);
     let is_any_late = proposal.removal_causes().any(|cause| cause == RemovalCause::Late);
-    is_any_late && is_any(Activity::Idle) && !is_any(Activity::Waiting)
+    is_any_late && idle_voters(cx).next().is_some() && activities(cx).all(|(_, activity)| activity != Activity::Waiting)
 }
 
 /// The time that a member may need beyond a typical step's, to hash its whole state before the step and at its end.
@@ -370,9 +371,16 @@ pub fn activities<'a>(cx: &'a Context) -> impl Iterator<Item = (WorkerId, Activi
     let has_samples = hands.iter().any(|hand| !hand.is_empty());
     let members = cx.job.membership.hosts.iter().flat_map(|crew| reported_activities(cx, crew));
     members.enumerate().map(move |(rank, (worker, activity))| match activity {
+        Activity::Waiting if !Electorate::of(&cx.job).has_vote(worker) => (worker, Activity::Idle),
         Activity::Waiting if has_samples && hands.get(rank).is_some_and(Samples::is_empty) => (worker, Activity::Idle),
         _ => (worker, activity),
     })
+}
+
+/// The voters that wait, and have had no samples.
+fn idle_voters<'a>(cx: &'a Context) -> impl Iterator<Item = WorkerId> + 'a {
+    let idle = activities(cx).filter(|(_, activity)| *activity == Activity::Idle).map(|(worker, _)| worker);
+    idle.filter(|worker| Electorate::of(&cx.job).has_vote(*worker))
 }
 
 /// The members that wait for others, with samples or without.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use super::herd::{self, Herd, Tickets};
 use crate::coordinator::Context;
+use crate::electorate::Electorate;
 use crate::local::{Copied, SliceHashes};
 use crate::message::{FreezeOrder, FrozenUse, JoinMessage, ToHost};
 use crate::saved::{MOST_PARTS, Manifest, slice_count};
@@ -137,7 +138,8 @@ fn choose_donors(cx: &mut Context) -> Vec<(HostId, Vec<Serial>)> {
     let stays = |host| cx.fleet.is_heard(cx.now, host) && cx.fleet.get(host).is_some_and(|peer| !peer.is_departing());
     let all = (0..hosts.len()).map(|turn| &hosts[(random % hosts.len() + turn) % hosts.len()]);
     let donors = all.filter(|crew| stays(crew.host.id)).map(|crew| {
-        let veterans = crew.workers().filter(|worker| job.stands_at_kept_step() || !job.newcomers.contains(worker));
+        let veterans =
+            crew.workers().filter(|worker| job.stands_at_kept_step() || Electorate::of(job).is_veteran(*worker));
         (crew.host.id, Vec::from_iter(veterans.map(|worker| worker.serial)))
     });
     donors.filter(|(_, veterans)| !veterans.is_empty()).take(MOST_PARTS as usize).collect()
