@@ -165,7 +165,11 @@ fn a_worker_outside_the_membership_is_no_veteran() {
 
 /// A job whose last `tried` members are on trial.
 fn job_with_trials(members: usize, tried: usize) -> JobState {
-    JobState { trials: (members - tried..members).map(|serial| (worker(serial), 5)).collect(), ..job(members, 0) }
+    let trials = (members - tried..members).map(|serial| (worker(serial), 5)).collect();
+    let mut job = JobState { trials, ..job(members, 0) };
+    job.standing.proved.extend((tried < members).then(crate::rollout::Version::default));
+    job.count_non_voters();
+    job
 }
 
 #[test]
@@ -178,9 +182,11 @@ fn two_established_members_outweigh_any_number_on_trial_in_every_block() {
 }
 
 #[test]
-fn one_established_member_ties_with_a_majority_on_trial() {
+fn one_established_member_outweighs_a_majority_on_trial_as_a_sole_voter() {
     let (a, b): (State, State) = ((0..8).collect(), with_flipped(7, (0..8).collect()));
-    assert!(matches!(judge(&job_with_trials(3, 2), &[a.clone(), b.clone(), b.clone()]), Finding::Tied(_)));
+    let (lone, states) = (job_with_trials(3, 2), [a.clone(), b.clone(), b.clone()]);
+    assert_eq!(judge(&lone, &states), Finding::Drifted(vec![worker(1), worker(2)]));
+    assert_eq!(audit(&lone, &states).sole_voter(&lone), Some(worker(0)));
     assert_eq!(judge(&job_with_trials(3, 2), &[a.clone(), a.clone(), b.clone()]), Finding::Drifted(vec![worker(2)]));
     assert_eq!(judge(&job_with_trials(3, 3), &[a, b.clone(), b]), Finding::Drifted(vec![worker(0)]));
 }
