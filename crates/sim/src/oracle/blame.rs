@@ -11,6 +11,14 @@ use super::{Entrant, Harm, Oracle, Promise, Seen, Violation, broken_as, demand};
 use crate::worker::name;
 
 impl Seen {
+    /// As if it had only these members.
+    fn among(&self, is_kept: impl Fn(&WorkerId) -> bool) -> Self {
+        let kept = self.members.iter().copied().zip(self.entrants.iter().cloned()).filter(|(it, _)| is_kept(it));
+        let (members, entrants): (Vec<_>, _) = kept.unzip();
+        let (after, results) = (self.after.clone(), Default::default());
+        Self { members: members.into(), entrants, after, results, mismatch: None, ..*self }
+    }
+
     fn culprits(&self) -> Vec<Rank> {
         let mistaken = (0..).zip(&self.entrants).filter(|(_, entrant)| entrant.as_ref().is_some_and(|it| it.mistaken));
         mistaken.map(|(rank, _)| Rank(rank)).collect()
@@ -67,9 +75,14 @@ impl Oracle {
         demand!((mismatch.step, mismatch.epoch) == (step, seen.epoch), Blame, "step {step} gets the error {mismatch}");
         let mut involved = mismatch.groups.iter().flat_map(|(_, ranks)| ranks);
         demand!(involved.any(|rank| culprits.contains(rank)), Blame, "nobody named is wrong in {mismatch}");
-        if let [culprit] = culprits[..]
+        let has_vote = |worker: &WorkerId| !self.records.non_voters.contains(&(attempt, *worker));
+        let is_voter = |rank: &Rank| has_vote(&seen.members[rank.0 as usize]);
+        if !culprits.iter().any(is_voter) {
+            let is_any_hit = mismatch.raised_on_all || mismatch.ranks.iter().any(is_voter);
+            demand!(!is_any_hit, Blame, "only workers without a vote are wrong, but {mismatch}");
+        } else if let [culprit] = culprits[..]
             && mismatch.covers(seen.members.len())
-            && self.is_outweighed(self.records.origin(attempt), seen, seen.members[culprit.0 as usize])
+            && self.is_outweighed(self.records.origin(attempt), &seen.among(has_vote), seen.members[culprit.0 as usize])
         {
             demand!(mismatch.ranks == culprits, Blame, "rank {culprit} is wrong, but {mismatch}");
         }

@@ -70,6 +70,8 @@ pub struct Records {
     landings: Vec<Landing>,
     takeovers: FxHashMap<Ballot, Takeover>,
     origins: FxHashMap<AttemptId, Origin>,
+    /// The members of each attempt that have no vote.
+    pub non_voters: FxHashSet<(AttemptId, WorkerId)>,
     /// The attempts that a ledger has had as agreed.
     agreed: FxHashSet<AttemptId>,
     /// Those after which a ledger has had neither a member that took part, nor a hash of the result.
@@ -174,12 +176,15 @@ impl Records {
             let origin = Origin { job, ballot: state.commit.ballot(), parent: state.last_agreed };
             self.origins.entry(state.attempt).or_insert(origin);
             self.agreed.insert(state.last_agreed);
+            let non_voters = state.trials.keys().filter(|worker| !crate::ledger::has_vote(state, **worker));
+            self.non_voters.extend(non_voters.map(|worker| (state.attempt, *worker)));
             let has_hash = state.commit.result_hash.is_some_and(|saved| saved.attempt == state.last_agreed);
-            if !has_hash && state.membership.workers().all(|worker| state.newcomers.contains(&worker)) {
+            let voters = state.membership.workers().filter(|worker| crate::ledger::has_vote(state, *worker));
+            let veterans = voters.filter(|worker| !state.newcomers.contains(worker)).count();
+            if !has_hash && veterans == 0 {
                 self.unknown_results.insert(state.last_agreed);
             }
             // Not `JobState::must_replay`, or a mistake in that would be its own excuse.
-            let veterans = state.membership.workers().filter(|worker| !state.newcomers.contains(worker)).count();
             let has_nobody_to_ask = matches!(
                 (state.dispute, veterans),
                 (Dispute::Open | Dispute::Unconfirmed, 0 | 1) | (Dispute::Settled, 0)
