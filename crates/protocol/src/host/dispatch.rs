@@ -181,6 +181,7 @@ impl Host {
                 serials.into_iter().for_each(|serial| self.cx.tell(serial, ToWorker::Drifted));
             }
             ToHost::Tied { serial, step, hash } => self.handle_tied(serial, step, hash),
+            ToHost::Replay(serial) => self.handle_replay_order(serial),
             ToHost::FirstStateIsHeld => self.join_first_try(),
             ToHost::FailedFirstTry(serials) => self.refuse_first_state(serials),
             ToHost::StateChanged(serials) => {
@@ -214,7 +215,7 @@ impl Host {
                     self.cx.tell(serial, ToWorker::Evaluation(id, reply));
                 }
             }
-            ToHost::Evict(serials) => self.for_workers(&serials, Worker::give_notice),
+            ToHost::Evict(serials) => self.for_workers(&serials, Worker::dismiss),
             ToHost::MustReach(peer) => {
                 self.copying.probe(&mut self.cx, vec![peer.clone()]);
                 self.must_reach.retain(|other| other.id != peer.id);
@@ -225,6 +226,8 @@ impl Host {
             ToHost::Join(message) => self.handle_join_message(message),
             ToHost::Directory(hosts) => self.supply.handle_directory(self.cx.now, hosts),
             ToHost::KeepDiskFor(decision) => self.keep_mark.handle_told(&mut self.cx, decision),
+            ToHost::Damaged(objects) => self.damaged = objects,
+            ToHost::MemberStays => self.cx.member_stayed = Some(self.cx.now),
             ToHost::Dismissed { keep } => self.handle_dismissed(keep),
             ToHost::Ping { .. }
             | ToHost::Holdup(_)

@@ -40,7 +40,7 @@ pub const SWAP_AFTER: Duration = ms(60_000);
 pub const MOST_SWAP_DOUBLINGS: u32 = 8;
 /// How long a member with a notice may keep others waiting, even if the job can't go on without it. Its host then has the
 /// time to kill it and be out within 25 s.
-pub const AFTER_A_NOTICE: Duration = ms(12_000);
+pub const AFTER_A_NOTICE: Duration = crate::notice::LONGEST_HOLDUP;
 /// The least time that members whose loops have ended wait for the others.
 pub const AT_THE_END: Duration = ms(10_000);
 /// How long the job waits for a silent host before it does what can't be undone: it ends the workers with an error that the
