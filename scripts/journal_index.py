@@ -35,7 +35,7 @@ Each page says how a bug showed, and has its cause, its fix, its test and its co
 A number is that of a scenario in [tests/attacks](../../tests/attacks).
 K and a number is a finding of the earlier reviews, and L and a number is one of \
 [the limits](../../docs/promises.md#the-limits).
-[docs/limitations.md](../../docs/limitations.md) ranks what is still open.
+[The README](../../README.md#known-issues) ranks what is still open.
 {GENERATED}
 """
 

@@ -1,10 +1,10 @@
-# A takeover during an evaluation removed a member
+# A takeover during an evaluation removes a healthy member
 
-Status: fixed.
+Status: open.
 
 - **Found by** an independent check of 0.3.0.
-- **How it showed.** The coordinator was restarted during shares of 66 s and 69 s, and a healthy member was then removed as late.
-- **Cause.** The new leader dropped the first result for its old ticket, and got it again at once. So it took shares for quick, and dealt the other one again. That worker was still computing it when the steps went on.
-- **Fix.** The state's hash has replaced the ticket, so the result counts. A worker whose overdue share the first holder finishes after all stays excused while it computes.
-- **Test.** `a_new_leader_takes_no_long_share_for_overdue` in crates/sim/tests/scripts/evaluation.rs, and scenario 6202.
-- **Cost.** In that case the steps wait for the second computation.
+- **How it showed.** With shares of over 60 s, a worker was dealt a share that another was computing, and was then removed as late.
+- **Cause.** The new leader ignores a result with the old leader's ticket, and takes its repetition for a share of no time.
+- **Fix.** None has been tried. Count a share's time from when it was first dealt, and never call a member late that computes a dealt share.
+- **Test.** Scenario 6202, which is expected to fail.
+- **Cost.** None yet.
