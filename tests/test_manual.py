@@ -14,7 +14,6 @@ from harness import INSTEP, wait_until
 from harness.cluster import ROOT
 
 PAGES = sorted([*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), ROOT / "deploy/README.md"])
-LIMITATIONS = ROOT / "docs/limitations.md"
 
 
 def samples(page, language):
@@ -169,7 +168,7 @@ def test_every_make_target_in_the_manual_exists():
 
 
 def known_issues():
-    return re.findall(r"^- .*", LIMITATIONS.read_text().split("\n## Known issues\n")[1], re.MULTILINE)
+    return re.findall(r"^- .*", (ROOT / "README.md").read_text().split("\n## Known issues\n")[1], re.MULTILINE)
 
 
 def test_every_known_bug_has_an_expected_failure_or_says_that_it_has_none():
