@@ -1,6 +1,6 @@
 # A lone member's drift became the model
 
-Status: fixed, if a joiner comes while the steps are in the log. The rest is [a limit](../../docs/promises.md#the-limits).
+Status: limit. It is fixed if a joiner comes while the steps are in the log. The rest is [a limit](../../docs/promises.md#the-limits).
 
 - **Found by** an independent review of suspected losses.
 - **How it showed.** One of two hosts left, the other's `apply` went wrong once, and a new host joined 6 s later. Both finished with a weight that was off by 1000, and exited with 0. That was so with a log and under `--save-every`.
