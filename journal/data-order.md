@@ -1,6 +1,6 @@
 # The data's order is a part of the job
 
-Status: current.
+Status: superseded. [The job's plan](data-plan.md) has replaced the watching of reads. A pass still keeps its batch sizes, as decided here.
 
 ## The problem
 `Shards` cuts a pass into one lane for each micro-batch of a step, so the batch sizes decide which item a position has. A job that was resumed with twice the batch trained 160 of 800 rows twice and 160 never ([5301](bugs/5301-larger-batch-repeats-rows.md)).

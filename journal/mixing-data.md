@@ -1,6 +1,6 @@
 # Mixing data sets
 
-Status: current.
+Status: current. [The job's plan](data-plan.md) has replaced the comparison of stages.
 
 ## The problem
 Pretraining draws from several sets by weights, and changes those in the middle of a run. A hand-written mix repeats or skips items at such a change, and the job can't see that.

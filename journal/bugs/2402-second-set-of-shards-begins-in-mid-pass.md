@@ -9,7 +9,7 @@ Status: limit.
 - **Fix.** The state has each sampler's place (python/instep/torch/_sampling/turns.py): where its first pass began, and how many positions others have had since. A step submits which sampler yielded each of its local steps. A batch that was fetched ahead is dropped if another's turn has moved that place.
 - **Cost.** 32 bytes for each local step, and nine numbers in the state for each of the last 256 samplers.
 - **What is left.**
-  - A bare `Shuffle` and `data[position]` are functions of the position alone. If every run of `size` positions were a pass, all passes would have one order. Making them follow the job would break programs that subtract the beginning themselves. A data set can be told with `begins_at=`.
+  - A bare `Shuffle` is a function of the position alone. If every run of `size` positions were a pass, all passes would have one order. Making them follow the job would break programs that subtract the beginning themselves. A data set that would begin in mid-pass is [refused](../data-plan.md).
   - Each worker cuts its own share into local steps, so a change of sampler between two of them would leave holes, and is refused. Dealing the positions otherwise would change what every DiLoCo job trains, and a survivor's further local steps would still come out of order.
   - Under `batch=`, a lost worker's positions go to the sampler of the step in which they are dealt again.
 - **What was ruled out,** by reading.
