@@ -58,6 +58,14 @@ def other_data(plan: Plan, span: Span, position: int) -> NoReturn:
     )
 
 
+def other_items(source: Source, position: int) -> NoReturn:
+    refuse(
+        f"this worker's copy of {described(source)} has other items than the job's, or has them in another order, "
+        f"{HARM}\nhint: give every worker and every run the same files. To change the data on purpose, pass "
+        f"begins_at={position} to the new data set, in this run and all later ones"
+    )
+
+
 def lacks_further_data(plan: Plan, key: int) -> NoReturn:
     refuse(
         f"the job's steps also read {_jobs(plan, key)}, which this worker has not made, {HARM}\n"

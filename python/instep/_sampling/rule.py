@@ -161,7 +161,19 @@ def change_of(plan: Plan, statement: Statement, attempt: Attempt, converted: Ite
     present = [*stages, *filter(None, [plan.stage])]
     main = {part.name: stated[part.name] for stage in present for part in stage.parts if part.name in stated}
     further = [source for data in statement.beside for source in data.sources.values()]
-    return Change(tuple(stages), _sizes(plan, after, [*main.values(), *further]), beside)
+    sources = [*main.values(), *further]
+    return Change(tuple(stages), _sizes(plan, after, sources), beside, _items(plan, sources, attempt))
+
+
+def _items(plan: Plan, sources: list[Source], attempt: Attempt) -> tuple[tuple[int, int], ...]:
+    """A set with other items under an identity that the job knows is a further set only if the job's is made too."""
+    jobs = set(plan.items)
+    new = [source for source in sources if source.items and (source.identity, source.items) not in jobs]
+    lacking = {identity for identity, _ in jobs - {(row.identity, row.items) for row in made().all}} if new else set()
+    for source in new:
+        if source.identity in lacking:
+            refusals.other_items(source, attempt.dealt)
+    return tuple(dict.fromkeys((source.identity, source.items) for source in new))
 
 
 def _beside(plan: Plan, statement: Statement, attempt: Attempt) -> tuple[tuple[int, tuple[int, ...]], ...] | None:

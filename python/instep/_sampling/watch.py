@@ -260,7 +260,7 @@ class DataWatch:
         if any(start >= max(attempt.dealt, 1) for start in starts):
             kind = Kind.NAMED_POSITION
         else:
-            kind = Kind.OTHER_DATA if change.stages or change.beside is not None else Kind.BATCH_SIZES
+            kind = Kind.OTHER_DATA if change._replace(sources=()) != Change() else Kind.BATCH_SIZES
         return Header.of(kind, text := change.encoded()), text
 
     def submit(self, step: object, job: _native.Job, ticket: int) -> None:

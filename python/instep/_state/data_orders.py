@@ -28,6 +28,8 @@ class Source(NamedTuple):
     """-1 if the program has not said."""
     global_batch: int
     micro_batch: int
+    items: int = 0
+    """A digest of some of its items, or 0. It is no part of the identity, which must stay that of 0.3.0."""
 
     @property
     def sizes(self) -> Sizes:

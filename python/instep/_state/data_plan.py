@@ -76,6 +76,8 @@ class Change(NamedTuple):
     """Those that are new, or that begin a pass with new batch sizes."""
     beside: tuple[tuple[int, tuple[int, ...]], ...] | None = None
     """For each further data set or mix, its key and the identities of its sets. `None` if they stay."""
+    items: tuple[tuple[int, int], ...] = ()
+    """The identity and the `items` of each set for which the job lacks those."""
 
     def encoded(self) -> bytes:
         """It fills whole words of four bytes."""
@@ -84,9 +86,9 @@ class Change(NamedTuple):
 
     @staticmethod
     def decoded(text: bytes) -> "Change":
-        stages, sources, beside = json.loads(text) if text else Change()
+        stages, sources, beside, items = json.loads(text) if text else Change()
         further = None if beside is None else tuple((key, tuple(sets)) for key, sets in beside)
-        return Change(tuple(map(_stage, stages)), tuple(map(Source._make, sources)), further)
+        return Change(tuple(map(_stage, stages)), tuple(map(Source._make, sources)), further, _pairs(items))
 
 
 @dataclass(frozen=True, eq=False)
@@ -99,18 +101,20 @@ class Plan:
     beside: tuple[int, ...] = ()
     """The keys of the further data that the steps read by hand."""
     past: PastTurns = field(default_factory=lambda: PastTurns([]))
+    items: tuple[tuple[int, int], ...] = ()
 
     @functools.cached_property
     def json(self) -> str:
         """All but the orders."""
-        fields = self.stage, list(self.waiting.items()), self.beside, self.past.rows.tolist()
+        fields = self.stage, list(self.waiting.items()), self.beside, self.past.rows.tolist(), self.items
         return json.dumps(fields, separators=(",", ":"))
 
     @staticmethod
     def from_lists(orders: list[Any], fields: list[Any] | None) -> "Plan":
-        stage, waiting, beside, past = fields or (None, [], [], [])
+        stage, waiting, beside, past, items = fields or (None, [], [], [], [])
         places = {Name(*name): own for name, own in waiting}
-        return Plan(DataOrders.from_lists(orders), stage and _stage(stage), places, tuple(beside), PastTurns(past))
+        rest = places, tuple(beside), PastTurns(past), _pairs(items)
+        return Plan(DataOrders.from_lists(orders), stage and _stage(stage), *rest)
 
     def places_at(self, position: int) -> dict[Name, int | None]:
         """Each known set's next own position, if the stage goes on up to this one of the job's."""
@@ -145,6 +149,8 @@ class Plan:
             waiting = plan.waiting | {Name(identity, 0): None for identity in identities}
             plan = replace(plan, waiting=waiting, beside=tuple(key for key, _ in change.beside))
             plan = plan._with_passes(dict.fromkeys(identities, ENDLESS))
+        if change.items:
+            plan = replace(plan, items=plan.items + change.items)
         if is_by_hand and plan.stage and not plan.stage.is_by_hand:
             plan = replace(plan, stage=plan.stage._replace(is_by_hand=True))
         return plan._dealt_up_to(end)._forgetting() if change.stages else plan._dealt_up_to(end)
@@ -185,7 +191,11 @@ class Plan:
         waiting = dict(list(self.waiting.items())[surplus:])
         kept = {name.identity for name in (*waiting, *(part.name for part in self.stage.parts))}
         orders = DataOrders(tuple(order for order in self.orders.all if order.identity in kept))
-        return replace(self, orders=orders, waiting=waiting)
+        return replace(self, orders=orders, waiting=waiting, items=tuple(it for it in self.items if it[0] in kept))
+
+
+def _pairs(rows: Iterable[Sequence[int]]) -> tuple[tuple[int, int], ...]:
+    return tuple((first, second) for first, second in rows)
 
 
 def _stage(fields: Sequence[Any]) -> JobStage:

@@ -84,6 +84,7 @@ class Shards:
         window: int = 1,
         begins_at: int | None = None,
         _content: int = 0,
+        _items: int = 0,
         _shards_before_joining: int = 0,
         _opens_cheaply: bool = False,
     ) -> None:
@@ -101,7 +102,7 @@ class Shards:
         """Stands for which shard has which items, or is 0 if that is not known. It is compared like the order."""
         options = self._seed, self._window
         identity = _digest(self._lengths, (*options, self.begins_at, self.content), 7)
-        self._source = Source(identity, self._size, -1 if self.begins_at is None else self.begins_at, *sizes)
+        self._source = Source(identity, self._size, -1 if self.begins_at is None else self.begins_at, *sizes, _items)
         self._schedule = Schedule.of_set(self._source)
         beginning = () if self.begins_at is None else (self.begins_at,)
         self._describe = functools.partial(_sampled, self._lengths, (*options, *beginning), self.content)

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from .._errors import UsageError
-from ._content import content_of, sample_rows
+from ._content import content_of, digest_of_row_groups, digests_of_rows
 from ._files import File, Version, check_is_unchanged, version_of
 from ._shards import Shards
 
@@ -32,7 +32,7 @@ def from_parquet(files: File | Iterable[File], *, columns: Sequence[str] | None 
     lengths = [footers[path].row_group(group).num_rows for path, group in groups]
     sizes = [footers[path].row_group(group).total_byte_size for path, group in groups]
     read = partial(_read_parquet, groups, versions, columns)
-    return Shards(lengths, read, _content=content_of(sizes), **options)
+    return Shards(lengths, read, _content=content_of(sizes), _items=digest_of_row_groups(groups), **options)
 
 
 def _read_parquet(
@@ -68,7 +68,7 @@ def from_huggingface(
     if hasattr(dataset, "__len__"):
         blocks = [rows for _, rows in blocks_of([len(dataset)])]
         read = partial(_read_rows, dataset, blocks)
-        return Shards(list(map(len, blocks)), read, _content=content_of(sample_rows(dataset)), **options)
+        return Shards(list(map(len, blocks)), read, **digests_of_rows(dataset) | options)
     from ._streams import from_stream
 
     return from_stream(dataset, lengths, shards, options)
