@@ -11,7 +11,7 @@ use crate::host::{Context, Host};
 use crate::job_state::JobState;
 use crate::local::{Ending, ToWorker};
 use crate::message::{Holdup, Rest};
-use crate::{AttemptId, Serial, Step, Time};
+use crate::{AttemptId, Serial, Step, Time, notice};
 
 impl Worker {
     /// Whether its loop has ended at the job's newest step, of which the job's store or disks may have no snapshot.
@@ -136,8 +136,19 @@ impl Worker {
     /// Nor does it wait for ever for the steps that it has applied with `advance`.
     pub(super) fn end_stalled_flush(&mut self, cx: &mut Context, serial: Serial) {
         if !self.is_leaving() || !self.waits_for_commit() {
-            self.flush.handle_progress();
-        } else if self.flush.stall(cx.now) >= self.commit_patience(cx) {
+            self.flushing_since = None;
+            return self.flush.handle_progress();
+        }
+        let (stall, began) = (self.flush.stall(cx.now), *self.flushing_since.get_or_insert(cx.now));
+        // The last step itself may have lasted beyond the deadline.
+        let is_late = self.noticed.is_some_and(|at| cx.since(at) >= notice::DEADLINE)
+            && cx.since(began) >= notice::LEAST_PATIENCE;
+        let is_over = if cx.may_have_last_steps() {
+            is_late && stall >= notice::STANDSTILL
+        } else {
+            is_late || stall >= self.commit_patience(cx)
+        };
+        if is_over {
             self.flush = Flush::None;
             cx.tell(serial, ToWorker::StopWaiting);
         }
