@@ -32,5 +32,5 @@ PLANTED = {
 @pytest.mark.parametrize("bug, seed", list(zip(PLANTED, [5, 5, 3], strict=True)))
 def test_it_finds_a_planted_bug(cluster, monkeypatch, bug, seed):
     monkeypatch.setattr(*PLANTED[bug])
-    with pytest.raises(AssertionError, match="repeats items|a mistake was accepted"):
+    with pytest.raises(AssertionError, match=r"repeats items|a mistake was accepted"):
         History(cluster, seed).run_all(RUNS)

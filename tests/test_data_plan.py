@@ -347,3 +347,50 @@ def test_a_trainer_compares_the_sets_inside_its_data_set(cluster):
     del items[20:]
     run(cluster, fit, until=14, batch=8)
     assert len(set(items)) == len(items) == 2 * SIZE
+
+
+def test_a_run_may_begin_with_a_step_that_reads_nothing(cluster):
+    def program(until):
+        data = mixed(10)
+        with instep.join({}, id, global_batch=4) as job:
+            for step in job.steps(until):
+                take(step, [-1 if step.number == 5 else data[position] for position in step.samples])
+
+    for until in 4, 8:
+        run(cluster, program, until=until)
+    assert list(trained(cluster).values())[20:] == list(map(mixed(10).__getitem__, range(20, 32)))
+
+
+def test_a_false_statement_is_refuted(cluster):
+    def program(named):
+        sets = [numbers(0), numbers(1)]
+        with instep.join({}, id, global_batch=4) as job:
+            by_index(job, sets[0], 7, [sets[named]])
+
+    with pytest.raises(instep.UsageError, match="name the data that it trains on"):
+        run(cluster, program, named=1)
+    run(cluster, program, named=0)
+    assert_whole_passes(trained(cluster).values(), 0)
+
+
+def test_local_steps_may_be_cut_into_loops_and_read_held_out_data_between_them():
+    data, held_out, items = mixed(10), numbers(2), []
+    with join(3) as job:
+        for last in 2, 7, 12:
+            for step in job.steps():
+                items += [data[position] for position in step.samples]
+                step.advance()
+                held_out[0]
+                if step.number == last:
+                    break
+    assert items == list(map(mixed(10).__getitem__, range(48)))
+
+
+def test_a_mix_that_follows_another_sampler_begins_a_pass_of_each_set():
+    data = mix([numbers(0), numbers(1)])
+    with join() as job:
+        first = instep.torch.Sampler(job, 50)
+        assert all(step.commit() for step, _ in first.steps(DataLoader(range(50), batch_sampler=first), 3))
+        loader = DataLoader(data, batch_sampler=data.sampler(job), collate_fn=list)
+        items = [item for step, batch in loader.batch_sampler.steps(loader, 17) if step.commit() for item in batch]
+    assert_whole_passes(items, 0, 1)

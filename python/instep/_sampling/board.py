@@ -35,9 +35,10 @@ class Moment(enum.IntEnum):
 _ROW = np.dtype(
     [
         ("key", np.int64, len(Source._fields)),
-        # These are values of `clock`: when the data were last made, read in a step, and read at each of the `probes`.
+        # The `clock` when the data were last made, and when a step last read them.
         ("made", np.int64),
         ("read", np.int64),
+        # The `step` in which they were last read at each of the `probes`.
         ("probed", np.int64, 2),
         # One more than the highest position that has been read outside an evaluation.
         ("reach", np.int64),
@@ -50,6 +51,8 @@ _HEADER = np.dtype(
     [
         # It counts attempts.
         ("clock", np.int64),
+        # The clock in the step's first attempt. A later one may not read its samples again.
+        ("step", np.int64),
         ("moment", np.int64),
         # The worker's first and last sample in this attempt.
         ("probes", np.int64, 2),
@@ -158,6 +161,10 @@ class Made:
             self.with_beginning += [data] * (data.begins_at is not None)
             self._mixed.update(data.sources.values() if data.is_mix else ())
 
+    @property
+    def has_a_sampler(self) -> bool:
+        return bool(self._sampled)
+
     def note_sampler(self, data: Schedule) -> None:
         self._sampled.add(data.row)
 
@@ -241,7 +248,7 @@ class Entry:
         row["made"], row["shards_before_joining"] = _board.header["clock"], shards_before_joining
 
     def note_read(self, position: int, *, is_numpy: bool = False) -> None:
-        clock, moment, probes, _ = _board.header.item()
+        clock, step, moment, probes, _ = _board.header.item()
         if moment == Moment.IN_AN_EVALUATION:
             return
         row = self._row()
@@ -251,7 +258,7 @@ class Entry:
             row["read"] = clock
             for index, probe in enumerate(probes.tolist()):
                 if position == probe:
-                    row["probed"][index] = clock
+                    row["probed"][index] = step
             if is_numpy:
                 row["has_numpy_positions"] = 1
 

@@ -22,7 +22,7 @@ class Loop:
 
 
 class Reads:
-    def __init__(self, board: Board, dealt: int, samples: list[int]) -> None:
+    def __init__(self, board: Board, dealt: int, samples: list[int], *, is_retry: bool) -> None:
         """Begins the attempt."""
         self._board, self._dealt = board, dealt
         self._last = samples[-1] if samples else -1
@@ -31,6 +31,8 @@ class Reads:
         board.header["probes"] = (samples[0] if samples else -1, self._last)
         board.header["clock"] += 1
         self._clock = int(board.header["clock"])
+        if not is_retry:
+            board.header["step"] = self._clock
         self._reach = board.rows()["reach"].copy()
 
     def _reach_before(self, index: int) -> int:
@@ -45,7 +47,7 @@ class Reads:
     def are_at_jobs_positions(self, data: Schedule, *, as_before: bool = False) -> bool:
         """Whether the worker's samples have been read, in this attempt or by a loader that fetches ahead."""
         index = self._board.index_of(data.row)
-        if self._board.row(index)["probed"].tolist() == [self._clock] * 2:
+        if self._board.row(index)["probed"].tolist() == [self._board.header["step"]] * 2:
             return True
         if self.is_shuffled:
             return False
@@ -81,6 +83,14 @@ class Reads:
     def _has_its_samples(self, statement: Statement) -> bool:
         data = statement.data_at(self._last)
         return bool(statement.turn or (data and self.are_at_jobs_positions(data)))
+
+    def check_is_true(self, statement: Statement) -> None:
+        """A step that has read none of the data that it names must not have read its samples from others."""
+        stated = (*statement.main, *statement.beside)
+        if not any(self.has_read(data) or self.has_read_ahead(data) for data in stated):
+            for data, _ in self._all():
+                if self.are_at_jobs_positions(data):
+                    refusals.false_statement(data)
 
     def check_none_is_ahead(self, instead_of: Schedule, loop: Loop) -> None:
         """For a loop that has stopped reading its data. It may have made others, and read them between its steps."""

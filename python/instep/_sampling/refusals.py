@@ -106,6 +106,14 @@ def not_stated(data: Schedule | None) -> NoReturn:
     )
 
 
+def false_statement(data: Schedule) -> NoReturn:
+    refuse(
+        f"this step reads its samples from {described(data)}, and none from the data that step.use() names\n"
+        "hint: name the data that it trains on. If these are only evaluated, read them between two steps",
+        UsageError,
+    )
+
+
 def shuffled_mix() -> NoReturn:
     refuse(
         "the weights of this mix change at some position, but it is read at other positions than the job's, so the "

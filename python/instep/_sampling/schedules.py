@@ -118,6 +118,8 @@ class Turn(NamedTuple):
 
     begins_at: int | None = None
     missed: int = 0
+    is_first: bool = True
+    """Whether no sampler has had a step of the job."""
     lacks_beginning: bool = False
     """Whether it says nothing, although the job began from a checkpoint."""
 

@@ -46,8 +46,8 @@ class DataWatch:
         self.loads = 0
         """During a load and its replay, a loader's processes follow earlier plans."""
         self.released_place: Callable[[Sampled], ReleasedPlace | None] = lambda _: None
-        self.has_new_shuffle = False
-        """Whether an `instep.torch.Sampler` takes over in this step."""
+        self.has_a_shuffle = self.has_new_shuffle = False
+        """Whether an `instep.torch.Sampler` has this step, and whether one takes over in it."""
         self._structure: Structure
         self._followed: Plan | None = None
         self._known = Plan()
@@ -66,8 +66,8 @@ class DataWatch:
         self._own = Header()
         self._submitted: set[str] = set()
         self._borrowed: Header | None = None
-        """Another member's, for a worker that has no samples in this step."""
-        self._has_retried = False
+        """Another member's, for a worker that reads nothing in this step."""
+        self._has_retried = self._is_judged = False
 
     @property
     def plan(self) -> Plan:
@@ -99,12 +99,13 @@ class DataWatch:
             self.board.rows()["reach"] = 0
         elif number != self._number and self._structure.data.stage is None:
             self._has_stepped_without_data = self._last_loop.statement is None and bool(self._samples)
-        if number != self._number:
+        if not (is_retry := number == self._number):
             self._borrowed, self._has_retried = None, False
         self._step, self._loop, self._number, self._dealt = step, loop, number, dealt
         self._samples = samples[:1] + samples[-1:]
-        self._stated_turn, self.has_new_shuffle, self._submitted = None, False, set()
-        self._reads = Reads(self.board, dealt, samples)
+        self._stated_turn, self._own, self._submitted = None, Header(), set()
+        self.has_a_shuffle = self.has_new_shuffle = self._is_judged = False
+        self._reads = Reads(self.board, dealt, samples, is_retry=is_retry)
         loop.first_clock = loop.first_clock or int(self.board.header["clock"])
         self.board.header["moment"] = Moment.IN_A_STEP
 
@@ -112,6 +113,11 @@ class DataWatch:
         """A loop that was left may be closed only after another has begun a step."""
         if step is self._step and self.board.header["moment"] == Moment.IN_A_STEP:
             self.board.header["moment"] = Moment.BETWEEN_STEPS
+
+    def resume_step(self, step: object) -> None:
+        """For one that consists of several of the loop's."""
+        if step is self._step:
+            self.board.header["moment"] = Moment.IN_A_STEP
 
     def note_shuffle(self) -> None:
         self._reads.is_shuffled = True
@@ -197,13 +203,14 @@ class DataWatch:
         return list(filter(None, [released.stage_of(plan, statement, self._dealt, samplers)]))
 
     def _attempt(self, end: int) -> rule.Attempt:
+        turn = self._loop.statement and self._loop.statement.turn
         return rule.Attempt(
             self._dealt,
             end,
             first_sample=self._samples[0] if self._samples else None,
             is_at_jobs_positions=False,
             has_new_shuffle=self.has_new_shuffle,
-            may_be_in_mid_pass=not self._has_stepped_without_data,
+            may_be_in_mid_pass=turn.is_first if turn else not self._has_stepped_without_data,
         )
 
     def _default(self) -> Statement | None:
@@ -226,7 +233,9 @@ class DataWatch:
             self._prepare(default)
         self._last_loop = loop
         if loop.statement is None:
-            return Statement() if self._samples else None, False
+            # A loop that reads by position may skip a step. Any other that reads nothing has other data.
+            has_other_data = self.has_a_shuffle or made().has_a_sampler or not made().all
+            return Statement() if self._samples and has_other_data else None, False
         if loop.is_default:
             loop.statement = with_successors(loop.statement, self._dealt, end)
         statement, reads = loop.statement, self._reads
@@ -238,6 +247,8 @@ class DataWatch:
         )
         if loop.named is None:
             reads.check_are_stated(statement)
+        elif loop.named and not is_there:
+            reads.check_is_true(statement)
         if data and not is_there and reads.has_read(data) and len(data.spans) > 1:
             refusals.shuffled_mix()
         if data and not is_there and not reads.has_read(data) and loop.is_default and loop.was_at_jobs_positions:
@@ -279,10 +290,11 @@ class DataWatch:
                 job.membership(ticket)
             if (end := job.fresh_positions()[1]) != attempt.end:
                 self._own, change = self._change(statement, replace(attempt, end=end))
-        header = self._borrowed or self._own
+        borrowed = self._borrowed if statement is None or not self._samples else None
+        header = borrowed or self._own
         if not (header.length or self._known.stage):
             return
-        numbers = np.zeros(header.length, np.int32) if self._borrowed else np.frombuffer(change, np.int32)
+        numbers = np.zeros(header.length, np.int32) if borrowed else np.frombuffer(change, np.int32)
         reach = [self._samples[-1] + 1 if self._samples else 0, self._is_by_hand(statement, is_there=is_there)]
         tensors: dict[str, Array] = {
             HEADER: np.empty(header.shape, np.int32),
@@ -306,8 +318,9 @@ class DataWatch:
 
     def judge(self, job: _native.Job, refusal: BaseException | None, *, is_named: bool) -> bool:
         """Whether the members' changes have differed, and this worker may try the step again."""
-        if not (isinstance(refusal, MismatchError) and refusal.tensor == HEADER):
+        if self._is_judged or not (isinstance(refusal, MismatchError) and refusal.tensor == HEADER):
             return False
+        self._is_judged = True
         statement, end = self._loop.statement, job.fresh_positions()[1]
         if statement and self._loop.is_default:
             statement = with_successors(statement, self._dealt, end)
@@ -315,12 +328,10 @@ class DataWatch:
         own = self._change(statement, self._attempt(end))[0] if statement else self._own
         headers = headers_in(refusal)
         leading = max(headers, key=lambda each: (each.kind == Kind.NAMED_POSITION, each.kind != Kind.NO_CHANGE))
-        if not self._samples and own.kind == Kind.NO_CHANGE:
+        if not (self._samples and statement) and own.kind == Kind.NO_CHANGE:
             borrows = leading not in (self._borrowed, own) and _native.place_in_group()[1] == 1
             self._borrowed = leading if borrows else None
             return not refusal.raised_on_all
-        if statement is None and not self._submitted and not is_named:
-            return True
         if leading.kind == Kind.NAMED_POSITION and own.kind != Kind.NAMED_POSITION:
             refuse(
                 f"other members have new weights or data for the positions from {self._dealt} to {end - 1}, and this "

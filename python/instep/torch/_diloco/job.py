@@ -116,6 +116,7 @@ class LocalStep:
         job._sums.add(weight, self._submissions)
         job._sampler = self._sampler
         job._sampling.note_local_step(self._sampler)
+        self._outer._step._data.end_step(self._outer._step)
         if self._is_last:
             job._hand_over(self._outer)
 
@@ -220,6 +221,7 @@ class LocalJob:
         (number, samples), began, local = planned, time.monotonic(), self._local
         scheduled = self._schedule_origin() + number - 1 - local.schedule.count_at_join
         local.begin_step(outer, number, len(samples), scheduled=scheduled)
+        outer._step._data.resume_step(outer._step)
         step = self._offered = LocalStep(self, outer, number, samples, is_last=not self._ahead)
         try:
             yield step

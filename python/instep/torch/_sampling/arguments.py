@@ -89,7 +89,8 @@ class Sampling:
     def turn_of(self, claim: Claim) -> Turn:
         """What the sampler of a data set tells the job's plan."""
         begins_at, missed = claim.stated or (0 if self._counts_from_zero else None, 0)
-        return Turn(begins_at, missed, (self._needs_beginnings or self._is_first_step) and not claim.has_beginning)
+        lacks_beginning = (self._needs_beginnings or self._is_first_step) and not claim.has_beginning
+        return Turn(begins_at, missed, is_first=not self._places.end, lacks_beginning=lacks_beginning)
 
     def _released_place(self, data: Sampled) -> ReleasedPlace | None:
         place = self._places.last(_arguments_of(data))
@@ -169,6 +170,7 @@ class Sampling:
         if in_use:
             self._check_is_the_jobs(in_use, step)
             self._check_beginnings(in_use, yielder, step)
+            step._data.has_a_shuffle = yielder is not None and yielder.data is None
             step._data.has_new_shuffle = bool(self.of_job) and not set(in_use) <= set(self.of_job)
         if self._is_first_step:
             step.submit(_FROM_A_CHECKPOINT, np.empty(0, np.int64), "max")
