@@ -360,9 +360,11 @@ impl<R: Replica> GroupJob<R> {
     ) -> Result<(Reserved, &mut [u8]), Error> {
         check_name(name)?;
         part.as_ref().map_or(Ok(()), |part| check_part(name, shape, part))?;
-        check_can_be_combined(name, dtype, op)?;
         if self.is_additive {
             check_is_additive(name, dtype, op)?;
+        }
+        if part.is_none() {
+            check_can_be_combined(name, dtype, op)?;
         }
         if self.own_step()?.is_closed {
             return Err(worker::Error::SubmittedAfterCommit(name.into()).into());
