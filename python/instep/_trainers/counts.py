@@ -1,12 +1,12 @@
-"""Batches as Lightning counts them under DDP, where each rank counts only its own.
+"""Batches as a trainer counts them under DDP, where each rank counts only its own.
 
-So `batch_idx` rises by `accumulate_grad_batches` in each step, however many batches all workers have in it.
+A rank has the script's accumulation in each step, however many batches all workers have in it.
 """
 
 import copy
 from typing import Any, NamedTuple
 
-from .._trainers.loader import batch_size_of
+from .loader import batch_size_of
 
 
 class RankCounts(NamedTuple):
@@ -28,6 +28,10 @@ class RankCounts(NamedTuple):
 
     def count_on_rank(self, count: int) -> int:
         return -(-count * self.of_rank // self.of_all)
+
+    def ranks(self, count: int) -> float:
+        """Over how many DDP takes its mean in a step of so many batches."""
+        return count / self.count_on_rank(count) if count else 1
 
     def count_on_all(self, count: int) -> int:
         return count * self.of_all // self.of_rank
