@@ -17,6 +17,14 @@ class BatchBuffers:
         self._buffers = job._training.buffers
         self._accumulation = accumulation
         self._noted: dict[str, torch.Tensor] = {}
+        self._at_first_attempt: dict[str, torch.Tensor] = {}
+
+    def begin_attempt(self, *, is_retry: bool) -> None:
+        """A retry begins with the values that the hooks before the step's first attempt have left."""
+        if is_retry:
+            self._buffers._write(self._at_first_attempt)
+        else:
+            self._at_first_attempt = self._changed_since(self._buffers._shadows)
 
     def side_by_side(self, batches: list[MicroBatch]) -> Iterator[MicroBatch]:
         """Yields each batch with the buffers that the step began with, as if it had a worker of its own.
