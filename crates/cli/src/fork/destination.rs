@@ -145,10 +145,14 @@ impl Destination {
                 let disk = disk.clone();
                 spawn_blocking(move || disk.write(&[(slice.key, &bytes)])).await?.map_err(io::Error::other)
             }
-            Sink::Store { store, .. } => store
-                .repeat(|| store.put_and_find(slice.object, vec![(slice.key, bytes.clone())]))
-                .await
-                .map_err(io::Error::other),
+            Sink::Store { store, .. } => {
+                let put = || async {
+                    let pieces = vec![(slice.key, bytes.clone())];
+                    store.put(slice.object, pieces.clone()).await?;
+                    store.read_back(slice.object, pieces).await
+                };
+                store.repeat(put).await.map_err(io::Error::other)
+            }
         }
     }
 
