@@ -1,9 +1,12 @@
 """`instep run --adopt-settings STEP`: gives a job this program's settings, and keeps its moments and counts."""
 
 import copy
+import heapq
+import itertools
+import operator
 import os
 import warnings
-from collections.abc import Iterator, Mapping, MutableMapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, MutableMapping, Sequence
 from typing import Any
 
 import torch
@@ -19,6 +22,8 @@ _SHAPING_THE_STATE = "amsgrad", "centered", "fused", "capturable"
 """With these, one of PyTorch's optimizers keeps other tensors, or keeps them elsewhere."""
 
 _Holder = MutableMapping[str, Any]
+ScheduledSteps = Callable[[int], Mapping[str, Sequence[int]]]
+"""Gives the steps up to a last one in which a trainer moves each scheduler that has a longer interval."""
 
 
 class Adoption:
@@ -61,15 +66,21 @@ class Adoption:
         groups = {id(it): it for subject in subjects.values() for it in getattr(subject, "param_groups", ())}
         self._groups = [(group, _copied(group)) for group in groups.values()]
 
-    def adopt(self) -> None:
-        """Changes the optimizers and schedulers, which have the job's state after `step`."""
+    def adopt(self, scheduled: Mapping[str, Sequence[int]]) -> None:
+        """Changes the optimizers and schedulers, which have the job's state after `step`.
+
+        `scheduled` is the result of `ScheduledSteps` for that step.
+        """
         settings, names = self._settings, self._settings.differing()
         if fixed := [name for name in names if self._shapes_the_state(name)]:
             raise settings.error(fixed, "the job's moments don't fit these, so they can't be adopted. Put them back")
         names += [name for name in settings.unrecorded() if not self._shapes_the_state(name)]
-        counts = {path: self._count(path) for path in self._schedulers}
+        taken = {path: self._count(path) for path in self._schedulers}
+        counts = {path: len(scheduled[path]) if path in scheduled else count for path, count in taken.items()}
         has_functions = any("lr_lambdas" in attributes for _, _, attributes in self._attributes)
-        is_rescheduled = bool(counts) and (has_functions or any(map(self._is_of_the_schedule, names)))
+        is_rescheduled = bool(counts) and (
+            has_functions or counts != taken or any(map(self._is_of_the_schedule, names))
+        )
         if not settings.is_fresh:
             self._check_checkpoint(names, counts if is_rescheduled else {})
         cut_rates = list(self._scaled_rates()) if self._has_plateau else []
@@ -79,7 +90,7 @@ class Adoption:
         if settings.other_code():
             self._forget_old_schedules()
         if is_rescheduled:
-            self._run_schedules(counts)
+            self._run_schedules(counts, scheduled)
         for group, rate in cut_rates:
             _put(group, "lr", rate)
 
@@ -147,7 +158,7 @@ class Adoption:
         inside = [_steps_taken(it) or 0 for outermost, it, _ in self._attributes if outermost == path]
         return max([(self.step or 0) - self._start_step + max(self._starts[path] or 0, 0), *inside])
 
-    def _run_schedules(self, counts: dict[str, int]) -> None:
+    def _run_schedules(self, counts: dict[str, int], scheduled: Mapping[str, Sequence[int]]) -> None:
         """A new program has the rates of step 0, and most schedulers compute each rate from the last one."""
         counts = {path: count for path, count in counts.items() if count >= 0}
         for outermost, subject, attributes in self._attributes:
@@ -155,18 +166,20 @@ class Adoption:
                 vars(subject).clear()
                 vars(subject).update(_copied(attributes))
         optimizers = [it for path in counts for it in vars(self._schedulers[path]).values()]
-        scheduled = {id(group) for optimizer in optimizers for group in getattr(optimizer, "param_groups", ())}
+        groups = {id(group) for optimizer in optimizers for group in getattr(optimizer, "param_groups", ())}
         for group, first in self._groups:
-            for key in {"lr", *scheduled_keys(first), *first.keys() - group.keys()} if id(group) in scheduled else ():
+            for key in {"lr", *scheduled_keys(first), *first.keys() - group.keys()} if id(group) in groups else ():
                 _put(group, key, first[key])
-        starts = {path: 0 if self._settings.is_fresh else self._starts[path] or 0 for path in counts}
+        starts = {path: 0 if self._settings.is_fresh else max(self._starts[path] or 0, 0) for path in counts}
+        turns = [
+            zip(scheduled.get(path, range(1, count + 1))[starts[path] :], itertools.repeat(path))
+            for path, count in counts.items()
+        ]
         with warnings.catch_warnings():
             # PyTorch warns of a scheduler that steps before its optimizer.
             warnings.simplefilter("ignore")
-            for done in range(max(counts.values(), default=0)):
-                for path, count in counts.items():
-                    if starts[path] <= done < count:
-                        step_scheduler(self._schedulers[path])
+            for _, path in heapq.merge(*turns, key=operator.itemgetter(0)):
+                step_scheduler(self._schedulers[path])
 
 
 def _steps_taken(scheduler: Any) -> int | None:

@@ -17,6 +17,7 @@ import functools
 import hashlib
 import inspect
 import math
+import re
 import types
 from collections.abc import Iterable, Iterator, Mapping, MutableMapping, Sequence
 from typing import Any, NamedTuple
@@ -34,12 +35,30 @@ from .._program.trees import leaves
 CLASS = "class"
 _CHECKPOINT = "checkpoint"
 """The name under which the job records where its first worker's optimizers stood, unless they were new."""
+_RARE = "the number of schedulers with a longer interval"
+"""This setting is not saved, since the names in the job's state show it."""
 _NEVER = frozenset(
     "params param_names param_groups state defaults verbose last_epoch _step_count _last_lr _opt_called _is_initial "
     "_get_lr_called_within_step _zero_grad_profile_name _warned_capturable_if_run_uncaptured".split()
 )
 _LONGEST_TEXT = 120
 _MOST_NAMED = 6
+
+
+def rare_scheduler(index: int) -> str:
+    """The name in `extra_state` of one that a trainer steps less often than the optimizer."""
+    return f"scheduler {index}"
+
+
+def is_rare_scheduler(path: str) -> bool:
+    return bool(re.fullmatch(r"extra/scheduler \d+", path))
+
+
+def adoption_hint(step: int) -> str:
+    return (
+        "to go on as before, put the job's settings back. To change them, stop the job, and start it with "
+        f"`instep run --adopt-settings STEP`, for the step at which it has stopped. It is now at step {step}"
+    )
 
 
 class Setting(NamedTuple):
@@ -77,13 +96,19 @@ class Setting(NamedTuple):
 
 class Settings:
     def __init__(
-        self, subjects: Mapping[str, object], schedulers: int, local: Local, *, may_steps_change_groups: bool
+        self,
+        subjects: Mapping[str, object],
+        schedulers: int,
+        local: Local,
+        *,
+        may_steps_change_groups: bool,
+        rare: int = 0,
     ) -> None:
         """`subjects` are the optimizers and the schedulers, with those inside them, by their paths in the state.
 
-        `schedulers` counts those that are stepped in every step.
+        `schedulers` counts those that are stepped in every step, and `rare` those that a trainer steps less often.
         """
-        self._schedulers = schedulers
+        self._counts = {"the number of schedulers": schedulers, _RARE: rare}
         self._subjects = {path: each for path, each in subjects.items() if hasattr(each, "__dict__")}
         self._local = local
         self.is_fresh = all(map(_is_fresh, subjects.values()))
@@ -95,14 +120,18 @@ class Settings:
         self._jobs = self._own | self._checkpoint
 
     def state_dict(self) -> dict[str, str]:
-        return dict(self._jobs)
+        return _saved(self._jobs)
 
     def load_state_dict(self, state: dict[str, str]) -> None:
         self._jobs = dict(state)
 
+    def note_owners(self, names: Iterable[str]) -> None:
+        """Follows a load, with the names of the objects that the job saves."""
+        self._jobs[_RARE] = str(sum(map(is_rare_scheduler, names)))
+
     def amended(self) -> dict[str, str]:
         """The state once the job has taken this program's settings."""
-        return self._own if self.is_fresh else self._jobs | self._own | self._checkpoint
+        return _saved(self._own if self.is_fresh else self._jobs | self._own | self._checkpoint)
 
     def differing(self) -> list[str]:
         """The names of the settings that this program gives other values than the job began with, or has now."""
@@ -184,7 +213,8 @@ class Settings:
 
     def _find(self) -> Iterator[tuple[str, Setting]]:
         seen: set[int] = set()
-        yield "the number of schedulers", Setting(types.SimpleNamespace(), {"": self._schedulers}, "", is_code=True)
+        for name, count in self._counts.items():
+            yield name, Setting(types.SimpleNamespace(), {"": count}, "", is_code=True)
         for path, subject in self._subjects.items():
             code = {CLASS: type(subject).__name__} | self._bound_numbers(subject)
             yield from ((f"{path}/{key}", Setting(subject, code, key, is_code=True)) for key in code)
@@ -209,6 +239,10 @@ class Settings:
             for key, number in (*enumerate(function.args), *function.keywords.items())
             if type(number) in (int, float) and key not in self._local.names
         }
+
+
+def _saved(settings: Mapping[str, str]) -> dict[str, str]:
+    return {name: text for name, text in settings.items() if name != _RARE}
 
 
 def _arguments(kind: type) -> set[str]:

@@ -29,13 +29,13 @@ from .._format_4 import Format4
 from .._program.trees import leaves, with_copied_containers
 from .._program.wire import AMENDMENT
 from . import amendments
-from .adoption import Adoption
+from .adoption import Adoption, ScheduledSteps
 from .amendments import Amendment
 from .buffers import Buffers
 from .extras import Extra, check_same_tensors
 from .references import load_model
 from .schedule_functions import ScheduleFunctions
-from .settings import Settings
+from .settings import Settings, adoption_hint, is_rare_scheduler
 
 _MODEL = "model"
 
@@ -70,7 +70,8 @@ class State:
         self._jobs_extras = sorted(extras)
         subjects = {path: it for path, it in objects.at_join.items() if _has_settings(path, it, schedulers)}
         stepped = sum(name.startswith("scheduler") for name in schedulers)
-        self._settings = Settings(subjects, stepped, local, may_steps_change_groups=runs_own_code)
+        rare = sum(map(is_rare_scheduler, objects.owners))
+        self._settings = Settings(subjects, stepped, local, may_steps_change_groups=runs_own_code, rare=rare)
         self.schedule_functions = ScheduleFunctions(subjects)
         own = [name for name in schedulers if name in subjects]
         self._adoption = Adoption(
@@ -152,6 +153,7 @@ class State:
         self._jobs_extras = sorted(self.extras.keys() & state["parts"])
         for name, part in *self._parts.items(), *self.jobs_extras().items():
             part.load_state_dict(state[name])
+        self._settings.note_owners(self.objects.owners_in(state["inventory"]))
         classes = self._settings.other_code()
         if optimizers := [name for name in classes if name.startswith("optimizer")]:
             raise self._settings.error(optimizers, "another optimizer takes a new job, which may begin with an export")
@@ -162,7 +164,9 @@ class State:
     def _check_names(self, jobs: Sequence[str]) -> None:
         """A program may have more in `extra_state` than the job, and nothing less. Its schedulers count as settings."""
         ours = {*self._parts, *self.extras, *self.objects.owners}
-        names = (name for name in ours.symmetric_difference(jobs) if not name.startswith("scheduler"))
+        names = (
+            it for it in ours.symmetric_difference(jobs) if not (it.startswith("scheduler") or is_rare_scheduler(it))
+        )
         if odd := {name for name in names if name in jobs or not name.startswith("extra/")}:
             raise StateMismatch(
                 f"only one of this worker and the job has: {', '.join(sorted(odd))}\n"
@@ -176,7 +180,7 @@ class State:
         """Whether `--adopt-settings` names the step before this one."""
         return self._adoption.step == step.number - 1
 
-    def begin_step(self, step: Step) -> bool | None:
+    def begin_step(self, step: Step, scheduled_steps: ScheduledSteps) -> bool | None:
         """Refuses other settings, or submits an amendment. It is called once the worker has caught up.
 
         Returns:
@@ -195,7 +199,7 @@ class State:
         before, changes = self.objects.save(), self._settings.differing() + self._additions()
         rates = [(it, it.clone()) for it in before.arrays.values() if _may_be_a_rate(it)]
         if adopts:
-            self._adoption.adopt()
+            self._adoption.adopt(scheduled_steps(step.number - 1))
             if not (changes or self.is_format_4) and self._has_same_rates(before, rates):
                 self.objects.undo(before)
                 self._is_checked = True
@@ -215,11 +219,7 @@ class State:
 
     def _refuse_settings(self, names: list[str], step: int) -> None:
         if names:
-            raise self._settings.error(
-                names,
-                f"to go on as before, put the job's settings back. To change them, stop the job, and start it with "
-                f"`instep run --adopt-settings STEP`, for the step at which it has stopped. It is now at step {step}",
-            )
+            raise self._settings.error(names, adoption_hint(step))
 
     def _amendment(self, jobs_arrays: set[int]) -> Amendment:
         with self.objects.with_additions():
@@ -250,6 +250,7 @@ class State:
         arrays = amendment.arrays_in(own)
         for name, record in amendment.records.items():
             self._parts[name].load_state_dict(record)
+        self._settings.note_owners(self.objects.owners_in(amendment.inventory))
         self._refuse_settings(self._settings.other_code(), update.step)
         for name, tree in self.objects.decode(amendment.extras, arrays).items():
             self.extras[name].load_state_dict(tree)

@@ -88,11 +88,13 @@ class Trained:
         """Whether any step of the job has had a gradient."""
         return self.usage.has_trained()
 
-    def _unscale_and_clip(self, gradients: list[torch.Tensor], *, is_finite: bool | None) -> GradScaler | None:
+    def _unscale_and_clip(
+        self, gradients: list[torch.Tensor], *, is_finite: bool | None, clips: bool = True
+    ) -> GradScaler | None:
         """Also decides whether the step is skipped. Returns the scaler if it must be updated."""
         scaler = self.scaler if gradients else None
         self.skipped, self.grad_norm = unscale_and_clip(
-            gradients, self.optimizers, scaler, self._clip_grad_norm, is_finite=is_finite
+            gradients, self.optimizers, scaler, self._clip_grad_norm if clips else None, is_finite=is_finite
         )
         return scaler
 

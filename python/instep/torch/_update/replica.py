@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import warnings
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any, Protocol
 
@@ -28,20 +29,25 @@ from .._groups.fsdp import Sharding
 from .._program.optimizers import Order, are_portable, is_stock
 from .._program.schedulers import check_all_are_saved, is_scheduler, step_scheduler
 from .._program.trees import by_name
-from .._program.wire import HOLDS_SCHEDULE, LEFT, LOCAL_STEPS, LOOP, SCHEDULE_ORIGIN, UNCOMPILED, USED
+from .._program.wire import CHECKS_ON_APPLY, HOLDS_SCHEDULE, LEFT, LOCAL_STEPS, LOOP, SCHEDULE_ORIGIN, UNCOMPILED, USED
 from .._program.wrappers import Wrapper, without_accelerates_count
 from .._sampling.arguments import Sampling
 from .._state.arithmetic import Arithmetic, uncompiled
 from .._state.extras import sort_out
 from .._state.freezing import Freezing
+from .._state.savepoint import Savepoint
 from .._state.tree import State
 from .optimized_model import Trained
 from .results import Results, check_gradients_are_not_held
-from .stepping import Stepping, can_back_off
+from .stepping import Stepping, can_back_off, clip_average
 
 _OTHER_STRUCTURE = (
     "on_apply has added, removed or renamed {name} in the model, so no worker could load the state any more\n"
     "hint: register parametrizations, pruning masks and buffers before join(), and remove them after the job is closed"
+)
+_UNDONE = (
+    "on_apply is undone in step {step}, whose gradient is not finite, since it added a NaN or an infinity to {names}\n"
+    "hint: test job.skipped there, and let a record keep None in place of such a number"
 )
 
 
@@ -51,6 +57,9 @@ class Counters(Protocol):
     def count_for_optimizers(self, step: int) -> None: ...
 
     def count_for_schedulers(self, step: int) -> None: ...
+
+    def scheduled_steps(self, last: int) -> Mapping[str, Sequence[int]]:
+        """The steps up to `last` that move each of its schedulers in `extra_state`, by their names in the state."""
 
 
 class Training(Trained):
@@ -75,8 +84,10 @@ class Training(Trained):
         self._instep_is_sharded = self.sharding.spans_processes
         self.results = Results(self.parameters)
         self._instep_uploader = self.results.uploader
-        self._on_apply = on_apply
+        self.on_apply = on_apply
         self.counters: Counters | None = None
+        self.before_clipping: Callable[[Update], bool] | None = None
+        """A trainer's look at the averaged gradient. It returns whether the job is to clip that."""
         self.local_steps: int | None = None
         """With how many local steps the job has taken its own, if any."""
         self.schedule_origin: int | None = None
@@ -207,7 +218,7 @@ class Training(Trained):
 
     def begin_step(self, step: Step) -> bool:
         """Prepares the model for an attempt. Returns `False` if that is refused already."""
-        goes_on = self.state.begin_step(step)
+        goes_on = self.state.begin_step(step, self.counters.scheduled_steps if self.counters else lambda _: {})
         if goes_on is not None:
             self.guard.remember()
             if not goes_on:
@@ -276,11 +287,14 @@ class Training(Trained):
         else:
             self.freezing.apply(rows[1:3], update[LOOP])
             self.leftovers.apply(update[LEFT])
-        scaler = self._unscale_and_clip(gradients, is_finite=is_finite)
+        scaler = self._unscale_and_clip(gradients, is_finite=is_finite, clips=self.before_clipping is None)
         self.results.wait()
         # As in plain PyTorch, the optimizers, their hooks and the schedulers see the step's buffers.
         self.buffers.apply(update, is_skipped=self.skipped)
         self._mask_weights()
+        if self.before_clipping is not None and self.before_clipping(update) and self._clip_grad_norm is not None:
+            gradients = [each.grad for each in self.parameters.values() if each.grad is not None]
+            self.grad_norm = clip_average(gradients, self.optimizers, self._clip_grad_norm)
         return scaler
 
     def _instep_can_back_off(self) -> bool:
@@ -315,16 +329,32 @@ class Training(Trained):
             if not is_held:
                 step_scheduler(scheduler)
         self.buffers.keep_changes(drops_singular_vectors=self.state.is_format_4)
-        if self._on_apply is not None:
-            # The model's own buffers are scratch, so the callback is given the state's, and its changes are kept.
-            self.buffers.reset()
-            self._on_apply(update)
-            names = self._tree.current().saved_names
-            if names is not self._names and (odd := names ^ self._names):
-                raise UsageError(_OTHER_STRUCTURE.format(name=min(odd)))
-            self.buffers.adopt()
-            self.buffers.reset()
+        if self.on_apply is not None:
+            # A trainer's own keeps records of the losses and the norm. It calls the program's by `call_on_apply`.
+            (self._call if self.counters else self.call_on_apply)(self.on_apply, update)
         self._check_has_same_parameters()
+
+    def call_on_apply(self, on_apply: Callable[[Update], object], update: Update) -> None:
+        """Undoes it if it lets a skipped step's numbers into the state. The scaler and the schedulers have moved on."""
+        if not (self.skipped and CHECKS_ON_APPLY in update):
+            self._call(on_apply, update)
+            return
+        parts: dict[str, Stateful] = {} if self.scaler is None else {"scaler": self.scaler}
+        before = Savepoint(self.model, self.buffers, self.state.objects, parts | self.state.jobs_extras())
+        self._call(on_apply, update)
+        if names := before.spoilt_entries():
+            before.restore()
+            warnings.warn(_UNDONE.format(step=update.step, names=", ".join(names[:3])), stacklevel=1)
+
+    def _call(self, on_apply: Callable[[Update], object], update: Update) -> None:
+        """The model's own buffers are scratch, so the callback is given the state's, and its changes are kept."""
+        self.buffers.reset()
+        on_apply(update)
+        names = self._tree.current().saved_names
+        if names is not self._names and (odd := names ^ self._names):
+            raise UsageError(_OTHER_STRUCTURE.format(name=min(odd)))
+        self.buffers.adopt()
+        self.buffers.reset()
 
     def _roots(self) -> dict[str, object]:
         """What a step can reach."""

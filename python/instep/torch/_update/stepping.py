@@ -54,16 +54,23 @@ def unscale_and_clip(
             scaler.unscale_(optimizer)
         if is_finite and scaler.is_enabled():
             is_finite = None
-    is_exact = any(isinstance(layer, AdamW) for layer in layers_of(optimizers))
-    own, is_cut = list(map(local_part, gradients)), processes() > 1 and any(map(is_distributed, gradients))
-    norm = None
-    if largest_norm is not None:
-        clip_whole = clip_exactly if is_exact else clip
-        norm = clip_shards(gradients, largest_norm, is_exact=is_exact) if is_cut else clip_whole(own, largest_norm)
+    norm = None if largest_norm is None else clip_average(gradients, optimizers, largest_norm)
     has_finite_norm = norm is not None and math.isfinite(norm)
     if is_finite is None:
         # A finite norm proves it. Clipping by any other makes no NaN of finite gradients, and mends no others.
-        is_finite = has_finite_norm or are_finite(own)
-    if is_cut and not has_finite_norm:
+        is_finite = has_finite_norm or are_finite(list(map(local_part, gradients)))
+    if not has_finite_norm and _are_cut(gradients):
         is_finite = all(gather("whether the gradient is finite", is_finite))
     return not is_finite, norm
+
+
+def clip_average(gradients: list[torch.Tensor], optimizers: Sequence[Optimizer], largest_norm: float) -> float:
+    """Returns the norm before clipping."""
+    is_exact = any(isinstance(layer, AdamW) for layer in layers_of(optimizers))
+    if _are_cut(gradients):
+        return clip_shards(gradients, largest_norm, is_exact=is_exact)
+    return (clip_exactly if is_exact else clip)(list(map(local_part, gradients)), largest_norm)
+
+
+def _are_cut(gradients: list[torch.Tensor]) -> bool:
+    return processes() > 1 and any(map(is_distributed, gradients))
