@@ -42,7 +42,7 @@ Both need every worker and every replay to know which steps were bad. So each ag
 | Don't call it for such a step | A program with a loss scale of its own would never back off. |
 | Leave the bad parts out of the sum | It breaks promise 1, and hides overflows from a scaler. |
 | Raise an error if the state becomes NaN | One bad sample would stop the job. |
-| Copy the state, call it, and put the state back if the gradients got into it | Chosen (`worker/non_finite`). Sound steps pay nothing. A bad one costs a copy of the state and four passes over it. The PyTorch adapter skips by itself, and is spared that. |
+| Copy the state, call it, and put the state back if the gradients got into it | Chosen (`worker/non_finite`). Sound steps pay nothing. A bad one costs a copy of the state and four passes over it. The PyTorch adapter skips by itself, and does the same [only around `on_apply`](bugs/7309-on-apply-lets-a-nan-in.md). |
 
 | option for the end | verdict |
 | --- | --- |

@@ -30,6 +30,8 @@ The stock Trainer tells every batch the number of labels in the whole step. A mo
 | Tell each batch its own number, and weight the batches (e7e02340) | The same on any membership, and needs no message. But it averages what the stock Trainer sums, and weights ended 0.009 apart in a test. |
 | **Sum the counts over the members before the forward pass** | Chosen. It equals the stock Trainer for any loss, such as a router's auxiliary one. It costs a round of three integers, as DDP's gather does. |
 
+That treated all ranks' batches as one accumulation. A batch is now told [the counts of an average rank](bugs/7315-mean-loss-is-summed-over-the-ranks.md).
+
 ## Time
 `benchmarks/trainers/step_time.py` trains one Llama on four workers of one thread, under DDP with Gloo and then on instep, which also saves every step. These are two runs of 2826216c on a quiet machine with 32 cores,
 with the three frameworks side by side on ten cores each. Times are means, in ms.
