@@ -15,6 +15,10 @@ Status: current.
 `protocol/src/job_state/left_alone.rs` has the rules. Nothing new is saved: the ledger's last 32 epochs say when the job last had two members.
 The room is that of a learner's hold, 512 MiB or six states, and at most 1,024 steps and three quarters of what a commit record may describe. For a state of 15.8 GB and steps of 5.26 GB that is 18 steps, where a snapshot used to come after four.
 
+## What failed
+The first version had a host say that its worker had failed two replays, for as long as that worker had taken no step. In 2 of 400 seeds of `--always save-every`, such a worker had long since passed, and a later lone member replayed for nothing. Now only a new failure counts.
+It also bounded the log only in bytes, and the simulator's oracle found a snapshot that was 2,066 steps old.
+
 ## What is left
 A snapshot that is needed is still taken: when the member leaves or ends its loop, for a kept step or a repair, when the log can't keep up, and when the room is used up. A drift before it then becomes the model, unless a joiner has replayed it.
 That can't be ended without a second computation. The job would have to wait for another host, or have the member replay, and a job of one worker has the same limit.

@@ -173,6 +173,12 @@ impl Budget {
             })
             .or_else(|| check("--disk", disk, grown, grown.disk(), "raise --disk, or give the job a store"))
     }
+
+    /// What its disk would lack if the job had no store.
+    pub fn lack_without_store(&self, sizes: Sizes) -> Option<String> {
+        let (limit, grown) = (self.disk?, sizes.grown());
+        Some(format!("--disk is {} MB, and it needs {}", limit / 1_000_000, grown.excess(&grown.disk(), limit)?))
+    }
 }
 
 #[cfg(test)]

@@ -369,9 +369,14 @@ impl CommitRecord {
 
     /// Whether the snapshot is of `step`, and may have been saved in a store that the job has since left or given up for none.
     pub fn has_left_store_after(&self, step: Step) -> bool {
-        let is_inherited = |it: &Arc<Manifest>| it.step == step && it.owner.generation != self.id.generation;
+        let is_of_step = self.snapshot.as_ref().is_some_and(|it| it.step == step);
+        self.store.is_none() && is_of_step && self.may_old_store_have_state()
+    }
+
+    /// Whether the snapshot may have been saved in a store that the job has since left or given up.
+    pub fn may_old_store_have_state(&self) -> bool {
         let has_left = self.last_loss < self.id.generation || !self.given_up_stores.is_empty();
-        self.store.is_none() && has_left && self.snapshot.as_ref().is_some_and(is_inherited)
+        has_left && self.snapshot.as_ref().is_some_and(|it| it.owner.generation != self.id.generation)
     }
 
     /// Whether this term began with an agreed step that workers have applied, on top of a snapshot from before a change of

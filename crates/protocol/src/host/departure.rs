@@ -171,6 +171,13 @@ impl Host {
         self.cx.out.push_back(Action::Exit(exit));
     }
 
+    pub(super) fn handle_over_budget(&mut self, why: String) {
+        if let Some(reason) = self.own_keep_reason().filter(|_| !self.cx.job.is_at_its_beginning()) {
+            self.cx.out.push_back(Action::Warn(format!("keep this disk: {reason}")));
+        }
+        self.cx.out.push_back(Action::Exit(Exit::TurnedAway(why)));
+    }
+
     pub(super) fn advance_departure(&mut self) {
         if !self.departure.is_ready() {
             return;

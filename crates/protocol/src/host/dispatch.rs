@@ -54,9 +54,8 @@ impl Host {
             ToHost::Finished(record) => self.handle_finished(*record),
             // A host that has been part of the job stays, since it may be the coordinator that is set up wrong.
             ToHost::TurnedAway(why) if self.job().is_some() => self.cx.out.push_back(Action::Warn(why)),
-            ToHost::TurnedAway(why) | ToHost::OverBudget(why) => {
-                self.cx.out.push_back(Action::Exit(Exit::TurnedAway(why)))
-            }
+            ToHost::TurnedAway(why) => self.cx.out.push_back(Action::Exit(Exit::TurnedAway(why))),
+            ToHost::OverBudget(why) => self.handle_over_budget(why),
             ToHost::Ping { leading: false } if !leads => {
                 self.standbys.insert(link);
                 let (workers, has_followed) = (self.workers.len() as u32, self.job().is_some());

@@ -86,6 +86,7 @@ impl Host {
             shared_reserve: self.cx.shared_reserve.as_ref().map(|shared| shared.kept.clone()),
             moved: self.cx.activity.moved(),
             disk_failing: self.cx.disk.is_failing(self.cx.now),
+            budget: self.cx.budget,
             ..self.witness.inventory(&self.cx, inquiry)
         };
         self.cx.out.push_back(Action::Send(link, ToLeader::Inventory(Box::new(inventory))));

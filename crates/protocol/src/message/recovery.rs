@@ -101,6 +101,8 @@ pub struct Inventory {
     /// As in `Heartbeat`. A starting leader judges the copies of the reserve by these two.
     pub moved: Moved,
     pub disk_failing: bool,
+    /// As in `Heartbeat`.
+    pub budget: crate::budget::Budget,
 }
 
 /// Whether a host can save a [`Reserve`] for a starting leader, and how far it has got.

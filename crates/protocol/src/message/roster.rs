@@ -55,8 +55,8 @@ pub struct Roster {
     pub replay_limit: Option<ReplayLimit>,
     /// How far the last replay got that ended in an error of `apply`, even if no other has.
     pub failed_replay: Option<ReplayLimit>,
-    /// A worker's last two replays have failed a saved hash.
-    pub fails_replays: bool,
+    /// How many replays of its workers have failed a saved hash, not counting each worker's first since it last took a step.
+    pub repeated_failures: u32,
     /// Learners that have caught up.
     pub candidates: Vec<Member>,
     /// The job's last step, if the host knows that the job has finished or is deserted. Its candidates then have that step.

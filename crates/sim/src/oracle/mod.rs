@@ -104,8 +104,8 @@ pub struct Oracle {
     pub steps_given_up: u64,
     /// A worker's state has indeed been wrong three times, so its host gives it up.
     pub has_given_a_worker_up: bool,
-    /// The hosts with a worker that has found two replays wrong, and whether a lone member has since replayed for each.
-    pub objectors: BTreeMap<HostId, bool>,
+    /// The hosts with a worker that has found a further replay wrong, and for which no lone member has replayed since.
+    pub objectors: BTreeSet<HostId>,
     /// The steps that some worker has indeed applied wrongly.
     pub wrongly_applied: BTreeSet<Step>,
     /// The job has two histories, for this reason that no design could have avoided.

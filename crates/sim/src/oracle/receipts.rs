@@ -363,7 +363,8 @@ impl Oracle {
                 // An unlogged step that only a replay could judge is given up, once every worker has dropped it.
                 || (self.unlogged.contains(had.attempt) && self.records.has_undecided_result(had.attempt))
                 || (self.is_disputed(had) && (took_part || self.take_disputed_result(now, worker, had.attempt)))
-                || (took_part && members == 1 && self.take_objection());
+                // A member that has taken its last step alone replays for a host on which two replays have failed.
+                || (took_part && members == 1 && self.objectors.pop_first().is_some());
             demand!(
                 has_cause,
                 Progress as NeedlessReload,
@@ -400,11 +401,6 @@ impl Oracle {
         self.report(now, position, storage)?;
         // The state is that of its own history, as was just found.
         if self.fork.is_some() && !self.is_in_log(position) { Ok(()) } else { self.loads(worker, step, state) }
-    }
-
-    /// A member that has taken its last step alone replays once for each host on which two replays have failed.
-    fn take_objection(&mut self) -> bool {
-        self.objectors.values_mut().any(|is_answered| !std::mem::replace(is_answered, true))
     }
 
     /// A worker is handed a receipt.

@@ -466,3 +466,45 @@ fn a_coordinator_with_the_new_store_then_finds_every_step() {
         job.settle();
     });
 }
+
+#[test]
+fn the_old_store_takes_back_a_job_whose_hosts_are_lost_before_the_new_place_has_its_state() {
+    for leaves_for_none in [true, false] {
+        with_a_store().play(|job| {
+            let (old, committed) = (job.store_id().url(), job.committed());
+            if leaves_for_none {
+                job.begin_decision(DecisionKind::Store(None), false);
+                job.run_until("it has left", |job| job.has_logged("leading term 2"));
+                job.interrupt_decision();
+            } else {
+                let (outage, new) = (job.stop_store(), job.new_store().url());
+                job.run_for(secs(12));
+                let puts = hold_puts(job);
+                give_the_store_up(job, new);
+                (0..3).for_each(|host| job.kill_host(host));
+                job.discard(puts);
+                job.end(outage);
+            }
+            (0..3).for_each(|host| job.lose_disk(host));
+            job.start_all();
+            job.run_until_waiting_for("a store that the job has left");
+            let forecast = job.ask_what_changing_store_loses(Some(old.clone()));
+            assert!(matches!(&forecast, Answer::Forecast(text, _) if text.contains("the newest")), "{forecast:?}");
+            assert!(matches!(job.decide(DecisionKind::Store(Some(old)), true), Answer::Done(_)));
+            assert!(job.ledger().commit.step.0 >= committed);
+            job.run_steps(5);
+        });
+    }
+}
+
+#[test]
+fn the_last_members_are_not_evicted_while_the_store_is_lost() {
+    with_a_store().play(|job| {
+        job.stop_store();
+        job.run_for(secs(25));
+        let hosts = Vec::from_iter(job.ledger().membership.hosts.iter().map(|crew| crew.host.id.to_string()));
+        hosts[..2].iter().for_each(|host| job.command(Command::Evict(host.clone())));
+        job.run_for(ms(100));
+        assert!(matches!(job.ask(Command::Evict(hosts[2].clone())), Answer::Waiting(_)));
+    });
+}

@@ -1,12 +1,14 @@
 //! Holding the job to its hosts' [budgets](crate::budget).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use super::piece_map::is_state_only_in_memory;
 use crate::HostId;
 use crate::budget::{Saving, Sizes};
 use crate::coordinator::Context;
 use crate::coordinator::shared::action::SaveMode;
 use crate::coordinator::shared::fleet::Peer;
+use crate::coordinator::shared::members;
 use crate::coordinator::shared::room::Demand;
 use crate::message::ToHost;
 
@@ -23,7 +25,7 @@ pub struct Budgets {
     frozen_bytes: u64,
     /// What each member's host holds for a kept step, or is about to.
     pub whole_copy_bytes: u64,
-    /// The hosts that have been told to exit.
+    /// The hosts that must exit.
     refused: BTreeSet<HostId>,
 }
 
@@ -90,12 +92,31 @@ impl Budgets {
         let saving = Saving { has_store: cx.config.store.is_some(), has_no_log };
         let shortfall = |peer: &Peer| Some((peer.info().id, peer.beat.budget.shortfall(sizes(peer)?, saving)?));
         let before = std::mem::take(&mut self.refused);
-        for (host, why) in Vec::from_iter(cx.fleet.heard(cx.now).filter_map(shortfall)) {
+        let short = BTreeMap::from_iter(cx.fleet.heard(cx.now).filter_map(shortfall));
+        let is_emptied = cx.job.membership.hosts.iter().all(|crew| short.contains_key(&crew.host.id));
+        let is_unsaved = || cx.committed.step < cx.job.agreed || is_state_only_in_memory(cx);
+        let have_last_copy = is_emptied && members::has_state(cx) && is_unsaved();
+        for (host, why) in short {
             if !before.contains(&host) && !cx.config.embedded {
                 cx.note(format!("turned away {}: {}", cx.fleet.name(host), why.lines().next().unwrap_or_default()));
             }
             self.refused.insert(host);
-            cx.send(host, ToHost::OverBudget(why));
+            // They take no further step, and go once their state is saved.
+            if !(have_last_copy && cx.job.membership.host(host).is_some()) {
+                cx.send(host, ToHost::OverBudget(why));
+            }
         }
     }
+}
+
+/// Why the job can't leave its store for none, if some host would then be turned away.
+pub fn refusal_to_leave_store(cx: &Context) -> Option<String> {
+    let (state, step) = (Demand::of(cx).snapshot, cx.job.step_bytes());
+    let sizes = Sizes { state, step, workers: 1, is_initial: cx.job.is_at_its_beginning() };
+    let lack = |peer: &Peer| Some((peer.info().name.clone(), peer.beat.budget.lack_without_store(sizes)?));
+    let (name, lack) = cx.fleet.heard(cx.now).find_map(lack)?;
+    Some(format!(
+        "nothing was moved, since {name} can't run the job without a store: {lack}\nhint: choose another store, or start \
+         the hosts again with a larger --disk, one at a time"
+    ))
 }

@@ -179,7 +179,8 @@ impl Leader {
             ToLeader::Roster(roster) => {
                 self.detector.handle_woken(cx.now, host, &peer.wake_candidates(&roster));
                 self.replays.handle_roster(host, &roster);
-                let fails_replays = roster.fails_replays;
+                let fails_replays =
+                    peer.roster.as_ref().is_some_and(|it| it.repeated_failures < roster.repeated_failures);
                 let changed_after = roster.changed_state_after;
                 let is_program_wrong = roster.wrong_program_after == changed_after;
                 let before = peer.roster.as_ref().map(|it| it.join_requests).unwrap_or_default();

@@ -14,6 +14,7 @@ use crate::coordinator::ending::finish;
 use crate::coordinator::integrity::changed_state;
 use crate::coordinator::shared::lateness::lateness;
 use crate::coordinator::shared::limits::{MOST_SWAP_DOUBLINGS, SWAP_AFTER};
+use crate::coordinator::shared::members;
 use crate::cursor::Pace;
 use crate::demand::{Change, Demand, NewLimits};
 use crate::membership::{HostInfo, HostMembers, Limits, Proposal};
@@ -62,6 +63,9 @@ impl Admission {
                 if named.is_empty() {
                     return Answer::Refused(format!("no worker or host is called {whom:?}"));
                 }
+                if self.would_take_only_state(cx, &named) {
+                    return Answer::Waiting("a store that has the job's state, since only these workers do".into());
+                }
                 Change::Evict(named)
             }
             Command::Stop => Change::Stop,
@@ -86,6 +90,13 @@ impl Admission {
             }
         };
         self.take(cx, Demand { change, made: cx.job.epoch() })
+    }
+
+    /// Whether the store has lost committed steps or is lost itself, and no member would be left after this eviction.
+    fn would_take_only_state(&self, cx: &Context, named: &BTreeSet<WorkerId>) -> bool {
+        let is_lost = |url: &String| cx.store_health.has_faults() || cx.store_calls.is_lost(cx.now, url);
+        let goes = |worker: WorkerId| named.contains(&worker) || self.evict.contains(&worker);
+        cx.config.store.as_ref().is_some_and(is_lost) && members::has_state(cx) && cx.job.membership.workers().all(goes)
     }
 
     fn take(&mut self, cx: &mut Context, demand: Demand) -> Answer {

@@ -1,14 +1,16 @@
 //! The answers to `instep init`, `instep recover` and `instep store`.
 
-use super::explain::holdup;
+use super::explain::{are_all_lost, holdup};
 use super::view::{LeaderView, RoleView, View};
 use crate::commit::store_name;
+use crate::coordinator::durability::piece_map::{Counting, lacks_a_piece};
 use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::store::change::how_to_give_up;
 use crate::coordinator::durability::store::verification::dry_run_that_reads;
-use crate::coordinator::durability::{Protection, kept, retention};
+use crate::coordinator::durability::{Protection, kept, refusal_to_leave_store, retention};
 use crate::coordinator::shared::decisions::{Filling, describe_earlier_loss};
 use crate::coordinator::shared::members;
+use crate::coordinator::shared::store_health::Fault;
 use crate::coordinator::{Context, Restart};
 use crate::loss::Forecast;
 use crate::message::{Answer, Decision, DecisionKind};
@@ -23,7 +25,7 @@ pub fn due_forecast(cx: &Context, leader: &LeaderView) -> Option<Forecast> {
     // A store that works is copied, and never given up.
     let is_safe = if dry_run.may_give_up_store() {
         let is_read = dry_run_that_reads(cx).is_none_or(|it| leader.durability.verification().is_read_for(cx, it));
-        cx.own_store_trouble().is_none() && is_store_checked_for(cx, dry_run) && is_read
+        cx.own_store_trouble().is_none() && is_store_checked_for(cx, dry_run) && is_read && !is_beyond_repair(cx)
     } else {
         leader.has_all_it_needs(cx)
     };
@@ -118,9 +120,21 @@ fn is_store_checked_for(cx: &Context, decision: &Decision) -> bool {
     cx.job.commit.store.is_none() || cx.store_health.last_listing().is_some_and(|it| it.decision == Some(decision.id))
 }
 
-/// Whether the store has lost objects that the committed steps need, and no member is there to save a new snapshot.
-fn is_store_beyond_repair(cx: &Context) -> bool {
-    cx.store_health.has_faults() && !members::has_state(cx)
+/// Whether the store, or else the disks that are here, lack what the committed steps need, and no member can save it anew.
+fn is_beyond_repair(cx: &Context) -> bool {
+    let lacks_data =
+        if cx.job.commit.store.is_some() { cx.store_health.has_faults() } else { lacks_a_piece(cx, Counting::Heard) };
+    lacks_data && !members::has_state(cx)
+}
+
+/// Whether the job has left a store, and has lost its hosts before the new place had its state. That place has nothing to give
+/// up, and the old store may have everything.
+fn has_move_failed(cx: &Context, leader: &LeaderView) -> bool {
+    let is_empty = || match &cx.committed.store {
+        Some(_) => cx.committed.needed().all(|piece| cx.store_health.fault_of(piece.object) == Some(Fault::Lost)),
+        None => leader.failed_downloads.shows_loss(cx) || are_all_lost(cx, leader),
+    };
+    cx.committed.may_old_store_have_state() && is_beyond_repair(cx) && is_empty()
 }
 
 fn options_of(url: &str) -> Option<&str> {
@@ -190,15 +204,22 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
     let is_ours = |url: &str| Some(store_name(url)) == cx.job.commit.store;
     // The options may name the server, so a URL that lacks them is another place too.
     let our_options = cx.config.store.as_deref().and_then(options_of);
+    let has_move_failed = leader.is_some_and(|leader| has_move_failed(cx, leader));
+    let may_leave_store = cx.job.commit.store.is_some() && !leader.is_some_and(|it| it.durability.is_closing_store());
     let answer = match (&decision.kind, cx.job.job, committed) {
-        (DecisionKind::Store(_), _, Some(_))
-            if decision.is_dry_run && !is_store_failing && is_store_beyond_repair(cx) =>
-        {
-            Some(Answer::Refused(
-                "the job's store has lost data that the committed steps need. It still answers, so this command \
-                     would not give it up\nhint: `instep recover` prints what would be lost"
-                    .into(),
-            ))
+        (DecisionKind::Store(None), ..) if may_leave_store && let Some(why) = refusal_to_leave_store(cx) => {
+            Some(Answer::Refused(why))
+        }
+        (DecisionKind::Store(_), ..) if has_move_failed && decision.may_give_up_store() => None,
+        (DecisionKind::Store(_), _, Some(_)) if decision.is_dry_run && !is_store_failing && is_beyond_repair(cx) => {
+            let what = match cx.job.commit.store {
+                Some(_) => {
+                    "the job's store has lost data that the committed steps need. It still answers, so this command would \
+                     not give it up"
+                }
+                None => "the hosts that are here lack data that the committed steps need",
+            };
+            Some(Answer::Refused(format!("{what}\nhint: `instep recover` prints what would be lost")))
         }
         _ if decision.is_dry_run => None,
         (DecisionKind::Init, Some(job), _) if job.0 != decision.id => Some(decision.answer_for_existing(job)),
@@ -255,7 +276,8 @@ pub fn handle_decision(cx: &mut Context, view: &View, decision: &Decision) -> Ou
         // After a mere question the job must need no more hosts than before it.
         let why = "an operator has asked what can be recovered".into();
         cx.restart = Some(Restart { why, is_trusted: !decision.accept_data_loss });
-    } else if leader.is_some() && decision.may_give_up_store() && is_store_lost && !is_carried_out {
+    } else if leader.is_some() && decision.may_give_up_store() && (is_store_lost || has_move_failed) && !is_carried_out
+    {
         // Only recovery can go on without a closing record, in another place or in the same one.
         cx.decisions.allow_giving_up_store(cx.store_health.is_sound() && cx.store_calls.do_only_writes_fail(cx.now));
         return Outcome::NeedsRecovery(awaited);

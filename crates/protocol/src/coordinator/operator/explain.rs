@@ -161,9 +161,10 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
             None if are_all_lost(cx, leader) => Some(Holdup {
                 awaited: Awaited::SavedData,
                 reason: format!(
-                    "a host or a store that holds step {}: none of the hosts that committed it is here. If they \
+                    "a host or a store that holds step {}: none of the hosts that committed it is here.{} If they \
                              are gone, run `instep recover`",
-                    cx.committed.step
+                    cx.committed.step,
+                    moving::way_to_old_store(&cx.committed)
                 ),
                 data_lost: true,
             }),
@@ -174,7 +175,7 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
 }
 
 /// Hosts are here, but none has the state, and none is among the last that committed a step.
-fn are_all_lost(cx: &Context, leader: &LeaderView) -> bool {
+pub(super) fn are_all_lost(cx: &Context, leader: &LeaderView) -> bool {
     let has_hosts = cx.fleet.heard(cx.now).next().is_some();
     let is_present = |set: &Witnesses| cx.fleet.heard(cx.now).any(|peer| set.contains(&peer.info().id.disk));
     let is_away = leader.durability.missing_witnesses().is_some_and(|set| !is_present(set));

@@ -21,6 +21,7 @@ use crate::commit::{CommitRecord, store_name};
 use crate::coordinator::Context;
 use crate::coordinator::durability::store::scan::Listing;
 use crate::coordinator::shared::decisions::describe_earlier_loss;
+use crate::coordinator::shared::moving::way_to_old_store;
 use crate::job_state::{Contest, JobState};
 use crate::loss::{Doubt, Forecast, Loss};
 use crate::message::{Answer, Awaited, Decision, Holdup};
@@ -117,7 +118,8 @@ impl Recovery {
         let describe = |is_accepted| {
             // Once it is done, the leader says which of them were left behind.
             let at_risk = if is_accepted { String::new() } else { loss.describe_kept_steps() };
-            describe(&loss, &salvaged, overruled, is_accepted) + &at_risk + &notes
+            let way_back = if !is_accepted && loss.kept < loss.had { way_to_old_store(chosen) } else { "" };
+            describe(&loss, &salvaged, overruled, is_accepted) + way_back + &at_risk + &notes
         };
 
         let forecast = Forecast { job: chosen.job, loss: loss.clone() };

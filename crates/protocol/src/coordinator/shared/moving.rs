@@ -9,6 +9,7 @@ use std::time::Duration;
 use super::fleet::Peer;
 use super::names::some_of;
 use crate::clock::ms;
+use crate::commit::CommitRecord;
 use crate::coordinator::Context;
 use crate::message::{Awaited, Holdup};
 use crate::transfer::{FailureKind, FetchFailure, Flow, Progress, STALL};
@@ -59,7 +60,8 @@ impl FailedDownloads {
         // One host may lack only a way to what another is still trying to read.
         let Some((host, failure)) = self.current(cx).find(|(_, failure)| !failure.shows_loss(is_there)) else {
             let (_, FetchFailure { what, .. }) = self.current(cx).next()?;
-            let reason = format!("a host or a store that holds {what}. If it is gone, run `instep recover`");
+            let way_back = way_to_old_store(&cx.committed);
+            let reason = format!("a host or a store that holds {what}.{way_back} If it is gone, run `instep recover`");
             return Some(Holdup { awaited: Awaited::SavedData, reason, data_lost: true });
         };
         if let Some(reason) = own_store_holdup(cx).filter(|_| failure.error.is_some()) {
@@ -163,6 +165,15 @@ pub fn store_holdup(cx: &Context, is_picked: impl Fn(&str) -> bool) -> Option<St
 /// The same for the job's own store. During `instep store` there are also requests to another.
 pub fn own_store_holdup(cx: &Context) -> Option<String> {
     store_holdup(cx, |url| Some(url) == cx.config.store.as_deref())
+}
+
+/// The way back from a move whose hosts were lost, as a further sentence.
+pub fn way_to_old_store(record: &CommitRecord) -> &'static str {
+    if !record.may_old_store_have_state() {
+        return "";
+    }
+    " If a store that the job has left is still there, it may have every step: run `instep store` with its URL and \
+     --dry-run, and then with --accept-data-loss."
 }
 
 /// The way out of a store that is lost.

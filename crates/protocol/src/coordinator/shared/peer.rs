@@ -242,7 +242,7 @@ impl PeerEntry {
     /// A host sends a starting leader no heartbeats, so its inventory stands in for one. A fence may need room, and the
     /// copying of a reserve needs to know how the host's disk and transfers are doing.
     pub fn take_inventory(&mut self, now: Time, inventory: &Inventory, has_reserve: bool) {
-        self.0.beat.synced_snapshot = inventory.synced_snapshot;
+        (self.0.beat.synced_snapshot, self.0.beat.budget) = (inventory.synced_snapshot, inventory.budget);
         if has_reserve {
             self.0.activity.observe(now, inventory.moved);
             self.0.beat.disk_failing = inventory.disk_failing;

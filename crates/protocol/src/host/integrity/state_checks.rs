@@ -242,8 +242,8 @@ impl StateChecks {
     }
 
     /// One failure may be a flipped bit of its own.
-    pub fn fails_replays(&self) -> bool {
-        self.failed_replays >= 2
+    pub fn repeated_failures(&self) -> u32 {
+        self.failed_replays.saturating_sub(1)
     }
 
     /// How far the worker can replay the log, once it has been given up.

@@ -154,7 +154,7 @@ impl Host {
             shortest_timeout: self.workers.values().map(|worker| worker.introduction.timeout).min(),
             away: away.map(|(serial, _)| *serial).collect(),
             replay_limit: replay_limits.chain(self.failed_replays.limit()).max_by_key(|limit| limit.step),
-            fails_replays: self.workers.values().any(|worker| worker.checks.fails_replays()),
+            repeated_failures: self.workers.values().map(|worker| worker.checks.repeated_failures()).sum(),
             failed_replay: self.failed_replays.last(),
             stranded: crew.iter().copied().filter(is_stranded).collect(),
             flushing,
