@@ -13,15 +13,18 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The checker and the stand-in](checker.md)
 - [Closing the state](closed-state.md)
 - [Stores on three clouds, and what their services really do](clouds.md)
+- [The program's code between a step's closing hash and its `apply`](code-between-the-hash-and-apply.md)
 - [Committing steps by snapshot when the log can't keep up](commits-by-snapshot.md)
 - [Nothing is released until its replacement is as safe](copies.md)
-- [The data's order is a part of the job](data-order.md)
+- [The program states its data, and the job saves that plan](data-plan.md)
+- [A notice is one deadline, unless the worker may have the last copy](deadline-of-a-notice.md)
 - [Deadlines and verdicts](deadlines-and-verdicts.md)
 - [Delegates](delegates.md)
 - [Lines that stand still](detours.md)
 - [The differential test](differential.md)
 - [DiLoCo](diloco.md)
 - [A host's disk: what a synced write costs](disk.md)
+- [A member that is left alone leaves its steps in the log](drift-of-a-lone-member.md)
 - [Making a drill's faults real](drill-faults.md)
 - [Drills of a user's own program](drills-of-a-program.md)
 - [Releasing a step before the ledger has it](early-release.md)
@@ -74,6 +77,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An AdamW with the same bits on every machine](portable-adamw.md)
 - [The Python front](python-front.md)
 - [The quorum rule for a job without a store](quorum-rule.md)
+- [Every object is read back by the host that put it](reading-back.md)
 - [The real size on two hosts](real-size.md)
 - [`instep recover`, and the seeds that lost a step](recover.md)
 - [Saying why a joiner was refused](refused-joiners.md)
@@ -88,6 +92,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Running under a scheduler](schedulers.md)
 - [Scripted scenarios](scripted-scenarios.md)
 - [Scripts from DDP](scripts-from-ddp.md)
+- [The layouts of shards](shard-layouts.md)
 - [Sharded and streamed data](sharded-data.md)
 - [Sharded and replicated models in a group](sharded-models.md)
 - [Two leaders, or two jobs, in a store that has lost records](shared-store.md)
@@ -123,6 +128,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Transfers](transfers.md)
 - [Two builds that can't work together](two-builds.md)
 - [Verifying the store before the last hosts exit](verifying-the-store.md)
+- [Who has a vote](votes.md)
 - [Limits that adapt, and their caps](waits-that-feed-themselves.md)
 - [Wake-ups, the last round, and what else a step waits for](wake-ups.md)
 - [Watching the state in place of hashing it](watching-the-state.md)
@@ -131,6 +137,9 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Where the time goes](where-the-time-goes.md)
 - [A wide step on noisy machines](wide-step.md)
 - [The window outlives its leader](window.md)
+
+## Decisions that were replaced
+- [The data's order is a part of the job](data-order.md)
 
 ## Reviews and records
 - [The baseline](baseline.md)

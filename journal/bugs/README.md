@@ -2,7 +2,7 @@
 
 Each page says how a bug showed, and has its cause, its fix, its test and its cost. A number is that of a scenario in [tests/attacks](../../tests/attacks).
 K and a number is a finding of the earlier reviews, and L and a number is one of [the limits](../../docs/promises.md#the-limits).
-[docs/limitations.md](../../docs/limitations.md) ranks what is still open.
+[The README](../../README.md#known-issues) ranks what is still open.
 scripts/journal_index.py writes this page from the title and the status at the top of each page.
 
 ## Open, or partly fixed
@@ -27,18 +27,31 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An iterator in a module with extra state crashed a step](4131-iterator-in-a-module-with-extra-state-crashes.md)
 - [A permuted tensor in extra state broke the log](4132-permuted-extra-state-breaks-the-log.md)
 - [A wrapped training step refuses a callback](4225-wrapped-training-step-refuses-a-callback.md)
+- [A takeover during an evaluation removes a healthy member](6202-takeover-in-an-evaluation-removes-a-member.md)
+- [New flags for keeping never free a full store](6203-new-keep-flags-never-free-a-full-store.md)
+- [The stop of a finished job is hidden](6205-stop-of-a-finished-job-is-hidden.md)
+- [`instep keep` stops the steps for its snapshot](6206-keep-stops-the-steps-for-its-snapshot.md)
+- [A bucket with suspended versioning grows without bound](6207-suspended-versioning-grows-without-bound.md)
+- [A spare that can't be reached fills a member's memory](6401-unreached-spare-fills-a-members-memory.md)
+- [Each preemption begins a join again](6402-each-preemption-begins-a-join-again.md)
+- [A very large mismatch is never named](6404-large-mismatch-is-never-named.md)
+- [The drill takes a save interval for a hang](6603-drill-takes-a-save-interval-for-a-hang.md)
+- [A schedule can't lose a phase](6705-schedule-cannot-lose-a-phase.md)
+- [Another user could export the model from a drill](6907-another-user-exports-the-model-from-a-drill.md)
+- [An evicted host with `--attach` stays](7406-evicted-host-with-attach-stays.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
+- [A signal handler or a thread changes the state while `apply` runs](change-while-apply-runs.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
 - [The count of steps that are not finite begins again](count-of-skipped-steps-begins-again.md)
 - [One process of a test run died, and nobody knows why](crash-of-a-test-process.md)
 - [A drill failed a sound job on a slow machine](drill-fails-on-a-slow-machine.md)
+- [A group rounds a mean or a sum of 16-bit floats twice](group-rounds-narrow-floats-twice.md)
 - [Without a store, a hung worker holds its host after a notice to all](hung-worker-outstays-a-notice-to-all.md)
 - [A trainer's worker that comes after an early stop waits for others](joiner-after-an-early-stop.md)
 - [A joiner trails a job of very short steps](joiner-trails-very-short-steps.md)
 - [Joiners wait for a commit, and the commit for their snapshot](joiners-and-a-damaged-store-wait-for-each-other.md)
 - [After `instep keep`, a lone host's wait for a second is not named](keep-hides-the-wait-for-a-second-host.md)
 - [The least `--disk` sometimes refuses a write on a busy machine](least-disk-refuses-a-write-under-load.md)
-- [A version that drifts outvotes a lone old member](lone-old-member-is-outvoted.md)
 - [A member that hung at the end of the loop held all others for their whole `timeout`](member-that-hangs-at-the-end.md)
 - [`instep store --none` between two loops holds the joiners for 20 s](move-between-two-loops-holds-joiners.md)
 - [`instep store` moved a job into a store that another job was using](move-into-another-jobs-store.md)
@@ -48,7 +61,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
 - [A rescue snapshot that is no longer needed blocks a kept step](rescue-snapshot-blocks-a-kept-step.md)
 - [Saving a step's change to a module's extra state lost steps, and was undone](saving-a-steps-extra-state-is-undone.md)
-- [A resume is refused if data sets are read only between steps](sets-that-are-read-only-between-steps.md)
 - [A store that is slow to answer](slow-first-byte.md)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
 - [New checks refused programs that ran rightly on 0.2.0](sound-programs-refused-by-new-checks.md)
@@ -56,15 +68,15 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A stopped job that has lost every disk doesn't say so](stopped-job-hides-its-lost-data.md)
 - [A tensor's storage that moves between two steps](storage-that-moves-between-steps.md)
 - [Under `--save-every`, a sole survivor waits for a replay that can't come](survivor-waits-for-a-replay-without-a-log.md)
-- [A time that an optimizer first stores after step 1](time-stored-after-the-first-step.md)
+- [Three stale hosts can be the only hashers of a share](three-stale-hosts-share-a-block.md)
 - [An ended job that gives its lost store up names no wait](unnamed-wait-after-a-lost-store.md)
 - [A paused host's verdict is lost with the ledger](verdict-is-lost-with-the-ledger.md)
-- [A withdrawn request to keep a step stays in the commit record](withdrawn-request-to-keep-stays.md)
 
 ## What is left is a limit of the promises
 - [321: A hung worker kept `instep run` alive for ever](321-hung-worker-keeps-its-host.md)
 - [705, 709, 712: A job had no end but `until`, and the end of any loop counted as one](705-709-712-the-end-of-a-job.md)
 - [A second set of shards begins in mid-pass](2402-second-set-of-shards-begins-in-mid-pass.md)
+- [A lone member's drift became the model](7006-lone-members-drift-becomes-the-model.md)
 - [An average of the weights outside the state began again on every restart](average-outside-the-state.md)
 - [A change to the state is dropped without an error if every worker is killed just after it](change-just-before-a-kill.md)
 - [A host that is cut off stays after its notice, although its reserve is saved](cut-off-host-stays-after-its-notice.md)
@@ -108,12 +120,18 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An evaluation undoes a setting in a layer's config](4244-evaluation-undoes-a-setting-in-a-config.md)
 - [An upgrade refuses a padded sampler](4246-upgrade-refuses-a-padded-sampler.md)
 - [Options under another name stop a resume](4247-options-by-another-name-stop-a-resume.md)
+- [A `DistributedSampler` that was given its rank escaped the check](6305-sampler-with-a-given-rank.md)
+- [A change while a step was awaited spoiled the log](6904-change-while-a-step-is-awaited.md)
+- [A Trainer's evaluation before `train` overwrote the best model](7009-evaluation-before-train.md)
+- [Two kinds of stream gave other items when read by shards](7310-7311-streams-whose-shards-give-other-items.md)
 - [Accelerate's `gather` gathers nothing](accelerates-gather.md)
 - [Some of Lightning's calls did not cover all workers](collectives-that-the-trainers-lack.md)
+- [A late `zero_grad` dropped a batch in silence](late-zero-grad-drops-a-batch.md)
 - [Lightning's `reduce` and `broadcast` differed from DDP's](reduce-and-broadcast-differ-from-ddps.md)
 - [Processes that used sharded parameters in turns got each other's gradients](sharded-parameters-in-turns.md)
 - [One process's `zero_grad` dropped some rows of a sharded gradient](shards-cleared-by-one-process.md)
 - [A README or an index is read as tokens](stray-files-as-tokens.md)
+- [A time that an optimizer first stores after step 1](time-stored-after-the-first-step.md)
 
 ## Fixed
 - [101, 102: One failed read emptied the file with the only snapshot](101-102-read-errors.md)
@@ -459,6 +477,60 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A compiled optimizer leaves committed steps that can't be replayed](5202-compiled-optimizer-cannot-be-replayed.md)
 - [The hint for a router's counter led nowhere](5203-hint-for-a-routers-counter.md)
 - [A larger batch repeats rows](5301-larger-batch-repeats-rows.md)
+- [A version on trial won mismatches, ended every host, and passed with NaN](6101-6102-7002-a-version-on-trial-has-a-vote.md)
+- [A group rounded a mean of integers down twice](6103-integer-mean-rounded-twice.md)
+- [The log of the loss lacked its end](6104-6208-log-of-the-loss-lacks-its-end.md)
+- [Views of shards came back as copies](6301-views-of-shards-become-copies.md)
+- [`join` gave every process the first one's masks and rank](6302-processes-begin-differently.md)
+- [A loop switched the wrapper of DDP on again](6304-wrapper-of-ddp-comes-back-on.md)
+- [A load put every moment on the first mesh](6307-moments-on-another-mesh.md)
+- [An unsaved average of whole tensors was not refused in a sharded job](6308-whole-average-of-shards.md)
+- [A pass whose gradients FSDP held back was taken for a GAN's](6309-held-gradients-look-like-a-gan.md)
+- [Two checks misread a GPU's gradients](6501-checks-that-misread-a-gpus-gradients.md)
+- [The state was hashed before the device had written it](6503-state-is-hashed-before-the-device-has-written-it.md)
+- [A joiner with many workers fell silent in its first step](6601-joiner-falls-silent-in-its-first-step.md)
+- [A thin line and ordinary preemptions stopped the job](6602-thin-line-and-preemptions-stop-the-job.md)
+- [A stale host trained other data beside the job's, or ended the healthy hosts](6702-stale-host-trains-other-data.md)
+- [conda's Python could not import instep](6704-python-of-conda-cannot-import-instep.md)
+- [A set lost its place when it went into a mix](6708-set-loses-its-place-in-a-mix.md)
+- [The loaders of a killed worker stayed for ever](6709-loaders-of-a-killed-worker-stay-for-ever.md)
+- [A short outage of the data's bucket ended every host](6803-6710-short-outage-of-the-bucket-ends-every-host.md)
+- [A token file that was replaced was read in silence](6805-replaced-token-file-is-read-in-silence.md)
+- [A mix's weights were ignored under a trainer or a shuffle](6808-mix-ignores-its-weights.md)
+- [A sampler that began late over a large set overflowed](6810-late-sampler-overflows.md)
+- [A sampler began in mid-pass after a checkpoint, or after steps without one](6811-sampler-begins-in-mid-pass.md)
+- [A batch that was fetched ahead kept its own host's batch sizes](6813-fetched-batch-keeps-its-sizes.md)
+- [A restart forgot what `on_step_begin` had asked for](6814-restart-forgets-a-callbacks-request.md)
+- [A stranger could end a host through its rendezvous](6901-stranger-ends-a-host-through-its-rendezvous.md)
+- [Another user could read a new store, and a host's name could forge lines](6902-6903-new-files-are-open-and-names-forge-lines.md)
+- [Workers that left took the only copy of agreed steps along, and others outstayed their notices](7001-leavers-give-up-the-last-copy.md)
+- [A drifted member's share entered an evaluation](7003-drifted-member-enters-an-evaluation.md)
+- [`instep keep` and a dry run vouched for data that they had not read](7004-commands-vouch-for-unread-data.md)
+- [The last sound snapshot was deleted before its successor had been read](7005-last-sound-snapshot-is-deleted-unread.md)
+- [Damage that a leader had read was forgotten if the ledger never had it](7008-damage-that-was-read-is-forgotten.md)
+- [Hosts with the last copies left a move with exit code 0](7011-last-copies-leave-a-move-with-exit-code-0.md)
+- [A takeover gave up the steps that had overtaken a kept one](7012-takeover-gives-up-steps-behind-a-kept-one.md)
+- [A lost writer took a logged rate along](7013-lost-writer-takes-a-logged-rate-along.md)
+- [One process of a sharded group ended every host](7101-one-process-ends-every-host.md)
+- [A group counted each item of an evaluation once for each process, or hung](7102-evaluation-counts-items-twice.md)
+- [A worker that hung in an evaluation or a load was never ended](7104-hang-in-an-evaluation.md)
+- [Workers with a stale program confirmed each other's hash](7201-stale-hosts-confirm-each-other.md)
+- [An evaluation that was tried again joined the others' next one](7204-retried-evaluation-joins-the-next-one.md)
+- [A host that froze a layer shrank its gradient for all](7301-host-that-freezes-a-layer-shrinks-its-gradient.md)
+- [Other rows passed for the job's](7302-other-rows-pass-for-the-jobs.md)
+- [A trainer's hooks in the optimizer's step spoiled the log](7303-trainers-hooks-spoil-the-log.md)
+- [A reader for each micro-batch ended the survivors of a smaller fleet](7305-reader-for-each-lane-ends-a-smaller-fleet.md)
+- [DiLoCo's hosts trained with different inner rates](7306-diloco-hosts-train-with-different-rates.md)
+- [A loss undid what a trainer's hook had written to a buffer through `.data`](7308-loss-undoes-a-write-through-data.md)
+- [`on_apply` let a skipped step's NaN into the state](7309-on-apply-lets-a-nan-in.md)
+- [A schedule by epochs that a Lightning job gained began at epoch 0](7312-added-schedule-begins-at-epoch-0.md)
+- [Logging the gradient's norm tied a job of `instep.torch.AdamW` to its processor](7313-observed-gradient-is-clipped-otherwise.md)
+- [A trainer's own `backward` was divided by the number of workers](7314-own-backward-is-divided-by-the-workers.md)
+- [A Trainer's own mean loss was summed over the old ranks](7315-mean-loss-is-summed-over-the-ranks.md)
+- [The old program outlived `instep stop`](7401-old-program-outlives-a-stop.md)
+- [Leaving a store for none ended the hosts whose disks were small caches](7402-leaving-a-store-ends-every-host.md)
+- [After a failed move, the job's advice gave up steps that the old store had](7403-failed-move-gives-up-a-whole-store.md)
+- [After a restore, the log of the loss kept the lost history](7405-log-of-the-loss-keeps-a-lost-history.md)
 - [A Trainer's worker aborted as it exited](abort-at-a-trainers-exit.md)
 - [A PyTorch worker that kept its iterator aborted at its exit](abort-at-exit-with-a-kept-iterator.md)
 - [Accelerate's scheduler moved on in skipped steps](accelerates-scheduler-in-skipped-steps.md)
@@ -570,6 +642,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [K36: A worker with notice waited for its whole timeout after `advance`](k36-notice-after-advance.md)
 - [The scrub of kept steps can chase new ones, and not come back to the old](kept-scrub-chases-new-steps.md)
 - [A step that is due to be kept is missed](kept-step-is-missed.md)
+- [During a move, status blamed the store for a kept step that was on absent hosts](kept-step-of-a-move-is-on-absent-hosts.md)
 - [After two ledgers, a job waited for ever for steps that its host had dropped, and named no command](kept-steps-that-a-rival-has-committed.md)
 - [Status leaves kept steps out for a second after their holder has returned](kept-steps-unlisted-after-their-holder-returns.md)
 - [The manual's etcd was open to the network](ks1-open-etcd.md)
@@ -601,6 +674,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The log is lost after a healthy survivor has dropped its state in order to replay it](log-lost-during-a-replay.md)
 - [Steps were committed again although the store's log showed that it had lost their records](log-of-lost-records.md)
 - [The log filled a tight disk between two snapshots](log-outruns-the-free-space.md)
+- [A version that drifts outvotes a lone old member](lone-old-member-is-outvoted.md)
 - [A job of one worker replays twice after its ledger has gone back](lone-replay-of-a-forgotten-epoch.md)
 - [A snapshot was given up while a worker was still copying it](long-copy-gives-a-snapshot-up.md)
 - [The test of a long log never had one, and ran out of time](long-log-test-never-had-a-long-log.md)
@@ -693,6 +767,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A job that had skipped nearly every step finished when it was run again](second-run-excuses-skipped-steps.md)
 - [A slow joiner's second try was forgotten while it loaded](second-try-forgotten-during-a-load.md)
 - [Two autograd threads shared one bucket without a lock](sender-without-a-lock.md)
+- [A resume is refused if data sets are read only between steps](sets-that-are-read-only-between-steps.md)
 - [A sharded job never saves its first snapshot](sharded-processes-lay-the-state-out-differently.md)
 - [A dict or a list in two places of the state was not restored as one, or not as two](shared-dicts-and-lists.md)
 - [A load parted a list that an optimizer's entry held in two places](shared-list-in-an-optimizers-entry.md)
@@ -735,4 +810,5 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A wake-up was taken for bytes](wake-up-taken-for-bytes.md)
 - [Weights that FSDP had gathered ahead outlived their step](weights-gathered-ahead.md)
 - [A loop's change was taken for a drift, and undone in silence](whole-hash-taken-after-the-change.md)
+- [A withdrawn request to keep a step stays in the commit record](withdrawn-request-to-keep-stays.md)
 - [An optimizer from Accelerate skipped committed steps](wrapped-optimizer-skips-steps.md)
