@@ -12,7 +12,7 @@ use crate::coordinator::durability::replication::lone_disk;
 use crate::coordinator::durability::{Protection, do_all_disks_fail, retention, why_unprotected};
 use crate::coordinator::ending::finish;
 use crate::coordinator::integrity::{changed_state, tie};
-use crate::coordinator::membership::{admission, rollout};
+use crate::coordinator::membership::{admission, rollout, vacancy};
 use crate::coordinator::shared::members;
 use crate::coordinator::shared::moving;
 use crate::coordinator::shared::names::some_of;
@@ -161,9 +161,10 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
             None if are_all_lost(cx, leader) => Some(Holdup {
                 awaited: Awaited::SavedData,
                 reason: format!(
-                    "a host or a store that holds step {}: none of the hosts that committed it is here. If they \
+                    "a host or a store that holds step {}: none of the hosts that committed it is here.{} If they \
                              are gone, run `instep recover`",
-                    cx.committed.step
+                    cx.committed.step,
+                    moving::way_to_old_store(&cx.committed)
                 ),
                 data_lost: true,
             }),
@@ -174,7 +175,7 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
 }
 
 /// Hosts are here, but none has the state, and none is among the last that committed a step.
-fn are_all_lost(cx: &Context, leader: &LeaderView) -> bool {
+pub(super) fn are_all_lost(cx: &Context, leader: &LeaderView) -> bool {
     let has_hosts = cx.fleet.heard(cx.now).next().is_some();
     let is_present = |set: &Witnesses| cx.fleet.heard(cx.now).any(|peer| set.contains(&peer.info().id.disk));
     let is_away = leader.durability.missing_witnesses().is_some_and(|set| !is_present(set));
@@ -195,6 +196,9 @@ fn awaited(cx: &Context, leader: &LeaderView) -> Option<Holdup> {
             "the first snapshot, to be saved to {place}{}",
             detail.unwrap_or_else(|| moving::writes(cx))
         )));
+    }
+    if let Some(reason) = vacancy::describe(cx) {
+        return Some(Awaited::Voter.said_as(reason));
     }
     if let Some(holdup) = leader.result_hashes.holdup(cx) {
         return Some(holdup);
