@@ -8,4 +8,4 @@ Status: fixed.
 - **Fix.** Checksums of the whole state and of the gradients are compared around such a hook, and a change is refused before the step has a result. The random numbers that it draws are put back. Every `apply` sets the counters from its step, to the stock trainer's values.
 - **Another option** was to run those hooks in replays too. A joiner would then log and count every step again, and a hook that reads the last batch would still differ.
 - **Test.** Scenarios 7303 and 7304 in tests/attacks, and the last three in tests/test_trainer_restarts.py.
-- **Cost.** A program with such a hook reads its state and gradients twice more in each step, on their own device. That was not measured. Under Lightning a scheduler now sees the `global_step` of the stock trainer, which is one more than before.
+- **Cost.** A program with such a hook reads its state and gradients twice more in each step, on their own device. That was not measured. Under Lightning a scheduler now sees the `global_step` of the stock trainer, which is one more than before. A step of 0.3.0 is replayed with the old count (7608).

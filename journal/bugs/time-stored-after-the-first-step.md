@@ -11,6 +11,7 @@ Status: refused.
 - **Three more cases.** An independent review of suspected losses showed that a duration over an earlier value still spoiled the log (7007). So did a time in a long array or on an accelerator, and any time on a host without the memory for a copy.
   Now a step is also repeated if it is the first to run some instruction of the optimizer's code, or to store one value over another in some place. All bytes of the two results' arrays are compared. A copy that doesn't fit in memory goes to temporary files.
   The first step's copy of a large state is no longer made on the device, where it doubled the peak (6506).
+  The processes of a group agree on each repeat. At first one repeated the step alone, and hung in its collectives (7601).
 - **Their cost.** Such an optimizer's own code is traced in every step, so a debugger doesn't stop there. Each new branch costs a second, once in each process.
 - **Another option** was to repeat every step in which a plain value changes other than by counting. It would run the hooks twice in each step of an optimizer with a running product, and would still miss an array.
 - **What no check sees.** A time that code without a branch begins to let into a long array, as by a factor that was zero, and a clock that is read by native code.

@@ -14,8 +14,17 @@ class ConfirmedLogs:
         self._trainer = trainer
         self._run = run
         self._is_in_connector = False
-        self.do_all_call = False
-        """Whether every member calls the present hook."""
+        self._direct: list[Callable[[], None]] | None = None
+        """The direct calls inside `confirming`."""
+
+    @contextlib.contextmanager
+    def confirming(self) -> Iterator[None]:
+        """For hooks that every member calls. Only some may log there, so all ask once if the writer got through."""
+        calls: list[Callable[[], None]] = []
+        with replaced(self, "_direct", calls):
+            yield
+        if self._trainer.loggers:
+            self._run.confirm_log(lambda: [call() for call in calls])
 
     @contextlib.contextmanager
     def installed(self) -> Iterator[None]:
@@ -52,5 +61,5 @@ class ConfirmedLogs:
             stock(*args, **options)
             return
         log()
-        if self.do_all_call:
-            self._run.confirm_log(log)
+        if self._direct is not None:
+            self._direct.append(log)

@@ -17,6 +17,7 @@ import torch
 
 from ..._arrays.tensors import from_torch, wait_for_device
 from ..._errors import UsageError, changed_state
+from ..._process.group import gather
 from ..._state.summary import summary
 from .._attributes import Saved, first_difference, new_values
 from .._program.code import codes_in, names_in, reachable, variables_of
@@ -103,10 +104,14 @@ class Rehearsals:
             step()
         is_new_code = is_first or len(self._coverage) > covered
         news = self._first_values(before, numbers)
-        if undo is None or not (is_new_code or news):
+        if undo is None:
             return None
-        is_precise = not is_new_code and all(isinstance(it, float) and round(it, 3) != it for it in news)
-        pause = 0 if is_precise else _PAUSE_S
+        is_coarse = is_new_code or not all(isinstance(it, float) and round(it, 3) != it for it in news)
+        # A step may have collectives, so all processes of a group repeat it, or none.
+        wishes, needs_pause = zip(*gather("a rehearsal", (is_new_code or bool(news), is_coarse)), strict=True)
+        if not any(wishes):
+            return None
+        pause = _PAUSE_S * any(needs_pause)
         return self._repeat(step, undo, pause) if is_small or is_first else self._try_aside(step, undo, pause)
 
     def _repeat(self, step: Callable[[], None], undo: Undo, pause: float) -> str | None:

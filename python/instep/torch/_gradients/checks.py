@@ -61,7 +61,9 @@ class Gradients:
         self.scaling = Scaling(training.scaler)
         self._checks = training.checks
         self._checks.add(self.scaling, Accumulation(global_batch), DroppedGradients(self._parameters))
-        self._local_edits = local_edits
+        self._local_edits = self.may_drop_batches = local_edits
+        self._cleared_norm = 0.0
+        """The sum of the norms that the gradients had, if the loop has cleared them all."""
         self._samples: int | None = None
         """How many the open step has, if there is one."""
         self._find_edited: Callable[[], set[int]] | None = None
@@ -110,7 +112,7 @@ class Gradients:
         self._late_modes.clear()
         self._passes.end_step()
         self._changed_between_passes.clear()
-        self._is_any_unjudged = False
+        self._is_any_unjudged, self._cleared_norm = False, 0.0
 
     def has_any(self) -> bool:
         """Whether the loop has left a gradient other than zeros in any parameter."""
@@ -223,20 +225,30 @@ class Gradients:
         """The batch would not be trained, although its samples are committed."""
         if not (0 < computed == len(edited) and all(map(self._is_cleared, edited))):
             return
-        if self._has_trained() and (self._local_edits or not self._were_of_use(edited)):
+        if not self._has_trained():
+            raise self._cleared_error()
+        if self.may_drop_batches:
             return
+        known = [it for it in map(self._hooks.checksum, edited) if it is not None]
+        if len(known) < len(edited):
+            self._is_any_unjudged = True
+            return
+        self._cleared_norm = sum(float(it[0]) for it in known)
+        if not self._sharding.spans_processes:
+            self._judge_cleared(self._cleared_norm)
+
+    def _judge_cleared(self, norm: float) -> None:
+        """Gradients that were zeros, or not finite, would have trained nothing anyway."""
+        if 0 < norm < math.inf:
+            raise self._cleared_error()
+
+    def _cleared_error(self) -> UsageError:
         other_way = " in all processes" if self._sharding.spans_processes else ", or pass local_edits=True"
-        raise UsageError(
+        return UsageError(
             "the gradients were cleared between backward() and advance(), so this batch would not be trained\n"
             "hint: take zero_grad() out of the loop; every step begins and ends without gradients. To drop a bad batch "
             f"on purpose, leave its backward() out{other_way}"
         )
-
-    def _were_of_use(self, cleared: set[int]) -> bool:
-        """Gradients that were zeros, or not finite, would have trained nothing anyway."""
-        known = [it for it in map(self._hooks.checksum, cleared) if it is not None]
-        self._is_any_unjudged |= len(known) < len(cleared)
-        return len(known) == len(cleared) and 0 < sum(float(it[0]) for it in known) < math.inf
 
     def handle_edit_between_passes(self, index: int) -> None:
         """Called before a pass adds to a gradient that may have been edited, which would hide the edit."""

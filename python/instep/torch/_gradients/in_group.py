@@ -122,14 +122,16 @@ class GroupGradients(SentGradients):
     def _send_the_rest(self, step: Step, is_due: list[bool]) -> None:
         if self._reducer is not None:
             self._reducer.start_planned()
-        own = is_due, self._hooks.firings(), hash(tuple(self._order)), self._edits, self._redoing
+        own = is_due, self._hooks.firings(), hash(tuple(self._order)), self._edits, self._redoing, self._cleared_norm
         try:
-            dues, firings, orders, edits, redoes = zip(*gather("the end of the step's passes", own), strict=True)
+            dues, firings, orders, edits, redoes, norms = zip(*gather("the end of the step's passes", own), strict=True)
         except Refused:
             # Another process has given the step up, as `advance` will say.
             return
         self._check_same_passes(np.transpose(firings).tolist(), set(orders))
         if not any(redoes):
+            if self._sharding.spans_processes:
+                self._judge_cleared(sum(norms))
             self._check_same_edits(edits)
         is_due = np.max(dues, axis=0).tolist()
         super()._send_the_rest(step, [is_its_due and index in self._parts for index, is_its_due in enumerate(is_due)])

@@ -56,7 +56,7 @@ class Counters(Protocol):
 
     def count_for_optimizers(self, step: int) -> None: ...
 
-    def count_for_schedulers(self, step: int) -> None: ...
+    def count_for_schedulers(self, update: Update) -> None: ...
 
     def scheduled_steps(self, last: int) -> Mapping[str, Sequence[int]]:
         """The steps up to `last` that move each of its schedulers in `extra_state`, by their names in the state."""
@@ -323,7 +323,7 @@ class Training(Trained):
 
     def _after_the_optimizers(self, update: Update) -> None:
         if self.counters:
-            self.counters.count_for_schedulers(update.step)
+            self.counters.count_for_schedulers(update)
         holds = update[HOLDS_SCHEDULE].tolist() if self.skipped and HOLDS_SCHEDULE in update else [False]
         for scheduler, is_held in zip(self._schedulers, itertools.cycle(holds)):
             if not is_held:
