@@ -4,9 +4,8 @@ Right: this version resumes it, since the changelog says so of any job, "even if
 Control: this version takes the first steps too.
 """
 
-from lib_7605 import start_released
-
 from harness import expect, main, need
+from lib_7605 import start_released
 
 
 def expect_finished(host):
