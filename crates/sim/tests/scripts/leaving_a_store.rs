@@ -489,7 +489,7 @@ fn the_old_store_takes_back_a_job_whose_hosts_are_lost_before_the_new_place_has_
             job.start_all();
             job.run_until_waiting_for("a store that the job has left");
             let forecast = job.ask_what_changing_store_loses(Some(old.clone()));
-            assert!(matches!(&forecast, Answer::Forecast(text, _) if text.contains("the newest")), "{forecast:?}");
+            assert!(matches!(&forecast, Answer::Done(text) if text.contains("the newest")), "{forecast:?}");
             assert!(matches!(job.decide(DecisionKind::Store(Some(old)), true), Answer::Done(_)));
             assert!(job.ledger().commit.step.0 >= committed);
             job.run_steps(5);

@@ -14,6 +14,7 @@ use crate::coordinator::shared::store_health::Fault;
 use crate::coordinator::{Context, Restart};
 use crate::loss::Forecast;
 use crate::message::{Answer, Decision, DecisionKind};
+use crate::piece::Location;
 
 const NEW_SNAPSHOT: &str = "running members, to save a snapshot in the new place";
 const KEPT_STEPS: &str = "the hosts, to put the kept steps in the store";
@@ -127,14 +128,19 @@ fn is_beyond_repair(cx: &Context) -> bool {
     lacks_data && !members::has_state(cx)
 }
 
-/// Whether the job has left a store, and has lost its hosts before the new place had its state. That place has nothing to give
+/// Whether the job has left a store, and has lost its hosts before the new place had its state. That place has no step to give
 /// up, and the old store may have everything.
 fn has_move_failed(cx: &Context, leader: &LeaderView) -> bool {
-    let is_empty = || match &cx.committed.store {
-        Some(_) => cx.committed.needed().all(|piece| cx.store_health.fault_of(piece.object) == Some(Fault::Lost)),
+    let commit = &cx.job.commit;
+    let is_unfilled = || match commit.store {
+        Some(_) => {
+            let is_lost = |piece: Location| cx.store_health.fault_of(piece.object) == Some(Fault::Lost);
+            let has_own_steps = commit.log.iter().any(|segment| segment.owner.generation == commit.id.generation);
+            !has_own_steps && commit.snapshot.iter().flat_map(|snapshot| snapshot.locations()).any(is_lost)
+        }
         None => leader.failed_downloads.shows_loss(cx) || are_all_lost(cx, leader),
     };
-    cx.committed.may_old_store_have_state() && is_beyond_repair(cx) && is_empty()
+    commit.may_old_store_have_state() && is_beyond_repair(cx) && is_unfilled()
 }
 
 fn options_of(url: &str) -> Option<&str> {

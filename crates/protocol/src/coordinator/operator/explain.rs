@@ -164,7 +164,7 @@ pub fn holdup(cx: &Context, view: &View) -> Option<Holdup> {
                     "a host or a store that holds step {}: none of the hosts that committed it is here.{} If they \
                              are gone, run `instep recover`",
                     cx.committed.step,
-                    moving::way_to_old_store(&cx.committed)
+                    moving::way_to_old_store(&cx.job.commit)
                 ),
                 data_lost: true,
             }),

@@ -60,7 +60,7 @@ impl FailedDownloads {
         // One host may lack only a way to what another is still trying to read.
         let Some((host, failure)) = self.current(cx).find(|(_, failure)| !failure.shows_loss(is_there)) else {
             let (_, FetchFailure { what, .. }) = self.current(cx).next()?;
-            let way_back = way_to_old_store(&cx.committed);
+            let way_back = way_to_old_store(&cx.job.commit);
             let reason = format!("a host or a store that holds {what}.{way_back} If it is gone, run `instep recover`");
             return Some(Holdup { awaited: Awaited::SavedData, reason, data_lost: true });
         };
