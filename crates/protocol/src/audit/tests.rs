@@ -165,7 +165,11 @@ fn a_worker_outside_the_membership_is_no_veteran() {
 
 /// A job whose last `tried` members are on trial.
 fn job_with_trials(members: usize, tried: usize) -> JobState {
-    JobState { trials: (members - tried..members).map(|serial| (worker(serial), 5)).collect(), ..job(members, 0) }
+    let trials = (members - tried..members).map(|serial| (worker(serial), 5)).collect();
+    let mut job = JobState { trials, ..job(members, 0) };
+    job.standing.proved.extend((tried < members).then(crate::rollout::Version::default));
+    job.count_non_voters();
+    job
 }
 
 #[test]
@@ -178,9 +182,11 @@ fn two_established_members_outweigh_any_number_on_trial_in_every_block() {
 }
 
 #[test]
-fn one_established_member_ties_with_a_majority_on_trial() {
+fn one_established_member_outweighs_a_majority_on_trial_as_a_sole_voter() {
     let (a, b): (State, State) = ((0..8).collect(), with_flipped(7, (0..8).collect()));
-    assert!(matches!(judge(&job_with_trials(3, 2), &[a.clone(), b.clone(), b.clone()]), Finding::Tied(_)));
+    let (lone, states) = (job_with_trials(3, 2), [a.clone(), b.clone(), b.clone()]);
+    assert_eq!(judge(&lone, &states), Finding::Drifted(vec![worker(1), worker(2)]));
+    assert_eq!(audit(&lone, &states).sole_voter(&lone), Some(worker(0)));
     assert_eq!(judge(&job_with_trials(3, 2), &[a.clone(), a.clone(), b.clone()]), Finding::Drifted(vec![worker(2)]));
     assert_eq!(judge(&job_with_trials(3, 3), &[a, b.clone(), b]), Finding::Drifted(vec![worker(0)]));
 }
@@ -193,4 +199,33 @@ fn members_on_trial_confirm_no_hash_without_the_established() {
     assert_eq!((from(2).confirmed(&record), from(2).unanimous(&record)), (None, None));
     assert_eq!((from(1).confirmed(&record), from(1).unanimous(&record)), (Some(whole(&state)), Some(whole(&state))));
     assert_eq!(from(2).confirmed(&job_with_trials(5, 5)), Some(whole(&state)));
+}
+
+/// Whether the members with these ranks, which have drifted alike in one block, get their hash agreed in some step.
+fn spoil_a_hash(hosts: usize, stale: &[usize]) -> bool {
+    let (sound, job): (State, _) = ((0..1000).collect(), crate::mismatch::tests::record(&"A".repeat(hosts)));
+    let wrong = with_flipped(777, sound.clone());
+    (0..hosts as u64).map(Step).any(|step| {
+        let mut audit = Audit::default();
+        for (rank, (worker, duty)) in job.membership.workers().zip(Duty::of_all(&job)).enumerate() {
+            let state = if stale.contains(&rank) { &wrong } else { &sound };
+            audit.add(worker, Plan::new(step, duty, 1000).hashes(1000, |blocks| hash(state, blocks)));
+        }
+        audit.judge(&job) == Finding::Agreed(whole(&wrong))
+    })
+}
+
+#[test]
+fn no_two_stale_hosts_among_five_or_more_spoil_a_hash() {
+    for hosts in 5..=13 {
+        let mut pairs = (0..hosts).flat_map(|first| (0..first).map(move |second| [first, second]));
+        assert!(pairs.all(|stale| !spoil_a_hash(hosts, &stale)), "{hosts}");
+    }
+}
+
+/// An open bug: journal/bugs/three-stale-hosts-share-a-block.md.
+#[test]
+#[should_panic(expected = "their hash is agreed")]
+fn nor_do_three_with_evenly_spaced_ranks() {
+    assert!(!spoil_a_hash(9, &[0, 3, 6]), "their hash is agreed");
 }
