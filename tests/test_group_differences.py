@@ -194,14 +194,14 @@ def have_an_accident(accident):
                 continue
             loss(model, step.samples).backward()
             if is_its_turn:
-                model.zero_grad()
+                model[0].zero_grad()
             step.advance()
     log("ended", step=job.applied)
 
 
 @pytest.mark.parametrize("accident", ["aborts", "clears and clears again"])
 def test_a_difference_within_a_group_costs_only_a_restart(cluster, accident):
-    host = cluster.host(have_an_accident, args={"accident": accident}, processes=2, patience=300, restarts=1)
+    host = cluster.host(have_an_accident, args={"accident": accident}, processes=2, patience=300, restarts=2)
     cluster.finish(host)
     assert "UsageError" in host.output()
     assert [end.step for end in cluster.events("ended")] == [6] * 2

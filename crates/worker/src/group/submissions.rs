@@ -17,7 +17,7 @@ use super::shares::Cut;
 use super::table::{Declaration, Entry, Record, Table};
 use crate::passes::{KeptSum, combine};
 use crate::shm::Arena;
-use crate::step::too_many_tensors_error;
+use crate::step::{fractional_weight_error, too_many_tensors_error};
 use crate::{DType, Error, Op, Rank};
 
 /// How long a process sleeps before it tries again for a lock whose holder is not running.
@@ -160,7 +160,7 @@ impl Submissions {
             return Err(Error::Misuse(flaw));
         }
         if signature.op.fixes_weight() {
-            self.publish_weight(arena)?;
+            self.publish_weight(arena, &signature)?;
         }
         if !entry.tensor.is_in_parts {
             drop(log);
@@ -189,8 +189,11 @@ impl Submissions {
         self.samples.iter().zip(&self.table.weights).map(weight)
     }
 
-    /// Every process has submitted a mean, so no weight can change any more.
-    fn publish_weight(&self, arena: &Arena) -> Result<(), Error> {
+    /// Every process has submitted this mean, so no weight can change any more.
+    fn publish_weight(&self, arena: &Arena, mean: &Signature) -> Result<(), Error> {
+        if mean.op == Op::SampleMean && mean.dtype.is_integer() && !self.weights().all(Weight::is_whole) {
+            return Err(fractional_weight_error());
+        }
         if let Some(kept) = &self.kept {
             arena.set_weight(kept.weight_with(self.weights().sum())?);
         } else if self.table.weights.iter().any(Option::is_some) {
