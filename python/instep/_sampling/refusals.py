@@ -58,6 +58,14 @@ def other_data(plan: Plan, span: Span, position: int) -> NoReturn:
     )
 
 
+def other_items(source: Source, position: int) -> NoReturn:
+    refuse(
+        f"this worker's copy of {described(source)} has other items than the job's, or has them in another order, "
+        f"{HARM}\nhint: give every worker and every run the same files. To change the data on purpose, pass "
+        f"begins_at={position} to the new data set, in this run and all later ones"
+    )
+
+
 def lacks_further_data(plan: Plan, key: int) -> NoReturn:
     refuse(
         f"the job's steps also read {_jobs(plan, key)}, which this worker has not made, {HARM}\n"
@@ -94,6 +102,14 @@ def not_stated(data: Schedule | None) -> NoReturn:
         "hint: begin each step with step.use(data), for the data set or mix that has the job's positions. Name any "
         "others that the loop trains on too, as in step.use(first, second), alike on every worker. Leave out those "
         "that are only evaluated. Under a trainer, keep the data sets as attributes of the one that it is given",
+        UsageError,
+    )
+
+
+def false_statement(data: Schedule) -> NoReturn:
+    refuse(
+        f"this step reads its samples from {described(data)}, and none from the data that step.use() names\n"
+        "hint: name the data that it trains on. If these are only evaluated, read them between two steps",
         UsageError,
     )
 
