@@ -9,6 +9,7 @@ export PATH := $(BIN):$(CURDIR)/.tools/bin:$(PATH)
 RELEASES := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/instep
 export INSTEP_RELEASED := $(RELEASES)/759261fb
 export INSTEP_LAST_RELEASE := $(RELEASES)/2a8d7e20
+export INSTEP_RELEASE_0_3 := $(RELEASES)/9aeb2be8
 
 # The tests start thousands of interpreters, and each would compile the package and its test again.
 unexport PYTHONDONTWRITEBYTECODE

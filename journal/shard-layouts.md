@@ -20,9 +20,11 @@ The outermost node of a state with `DTensor`s has the key `shards`, with three l
 - **Sharing.** Two shards share a block if their first rows overlap. A part without rows is placed by its storage and its offset in that. A load computes this process's strides from the whole tensor's, and hands the blocks to the code that restores plain arrays. A parameter keeps its memory before any view does, since FSDP refers to it.
 - **Refusals.** A plain view of a shard, and a view whose rows are not the same rows, have no form that holds for every K.
 - **Meshes** are numbered in the order of the parameters' names, so a program may rename them.
-- **Jobs of 0.3.0** have no record in their hashes. Each new step has an empty tensor that says so, and the first of those begins the record, in a replay too.
+- **Jobs of 0.3.0** have no record in their hashes. Their first new step has a tensor that begins the record, in a replay too. It lists the views that the members have, and a worker that has copies there makes them views again.
 
-## A wrong guess
+## Wrong guesses
+At first that tensor was empty. But a worker that has replayed the steps of 0.3.0 has the views that they made, and its snapshot of the last such step records none. So the new steps after that snapshot could not be replayed (scenario 7605).
+
 The first version left out the strides of any tensor that PyTorch calls contiguous. But an optimizer's attributes save the stride of an axis of length one, so the check after a load refused a slice of one column. Any stride that is not exactly that of C order is now recorded.
 
 ## The cost

@@ -7,18 +7,20 @@ See journal/shard-layouts.md.
 
 import json
 import sys
-from collections.abc import Container, Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
+import numpy as np
+
 from .. import _native
-from .._arrays.tensors import Layout, is_torch, overlapping
+from .._arrays.tensors import Array, Layout, is_torch, overlapping
 from .._arrays.view import View, c_strides, is_distributed, local_part
 from .._errors import UnsupportedType
 from .places import Path, Places, is_array, places
 from .ties import json_of
 
 RECORDS_SHARDS = "torch/records shards"
-"""An empty tensor in each step with a sharded model. Those of 0.3.0 lack it, and its hashes cover no record."""
+"""The first new step of a job of 0.3.0, whose hashes cover no record, gathers `ShardLayouts.unrecorded` under this."""
 
 
 class Record(NamedTuple):
@@ -45,8 +47,7 @@ class Record(NamedTuple):
 
 class ShardLayouts:
     def __init__(self, at_join: Places) -> None:
-        shards = [path for path, value in at_join.items() if is_distributed(value)]
-        shards.sort(key=lambda path: (not is_parameter(at_join[path]), path))
+        shards = sorted(_shards_in(at_join), key=lambda path: (not is_parameter(at_join[path]), path))
         self.meshes = list(dict.fromkeys(at_join[path].device_mesh for path in shards))
         self.is_recorded = bool(self.meshes)
         self.loaded: Record | None = None
@@ -54,22 +55,31 @@ class ShardLayouts:
         self._version: object = None
         self._empty: list[Path] = []
         self._json = ""
+        self.unrecorded: Array | None = None
+        """Until the record begins, a row for each shard that is another's view: both numbers, in the paths' order."""
 
     def load(self, saved: Mapping[str, Any] | None) -> None:
         self.is_recorded, self.loaded = saved is not None, None if saved is None else Record.parse(saved)
 
-    def begin_apply(self, update: Container[str]) -> None:
-        if self.meshes and not self.is_recorded:
-            self.is_recorded = RECORDS_SHARDS in update
+    def begin_apply(self, update: Mapping[str, Array], read_state: Callable[[], Any]) -> None:
+        """A worker that has replayed the steps of 0.3.0 may have views, where one that has loaded them has copies."""
+        if not self.meshes or self.is_recorded or RECORDS_SHARDS not in update:
+            return
+        self.is_recorded = True
+        parts = [local_part(shard) for _, shard in sorted(_shards_in(places(read_state())).items())]
+        for view, owner in update[RECORDS_SHARDS].tolist():
+            if _start_of(parts[view]) != _start_of(parts[owner]):
+                parts[view].data = parts[owner].view(parts[view].shape)
 
     def json(self, state: Any) -> str:
         """This runs after every step, so the record is made again only if a tensor lies elsewhere."""
+        found = places(state) if self.meshes else {}
+        self.unrecorded = _whole_views(_shards_in(found)) if self.meshes and not self.is_recorded else None
         if not self.is_recorded:
             return ""
-        found = places(state)
         if self._version != self._version_of(found):
             arrays = {path: value for path, value in found.items() if is_array(value)}
-            shards = {path: value for path, value in arrays.items() if is_distributed(value)}
+            shards = _shards_in(found)
             self._json = self._describe(arrays, shards).json()
             self._empty = [path for path, value in shards.items() if not local_part(value).numel()]
             self._version = self._version_of(found)
@@ -113,6 +123,22 @@ def local_strides(strides: list[int], shape: tuple[int, ...], local_shape: tuple
     scaled = (each // shape[0] * local_shape[0] if each > strides[0] else each for each in strides)
     is_cut = local_shape != shape
     return [each if extent > 1 else 0 for each, extent in zip(scaled if is_cut else strides, local_shape, strict=True)]
+
+
+def _shards_in(found: Places) -> Places:
+    return {path: value for path, value in found.items() if is_distributed(value)}
+
+
+def _whole_views(shards: Places) -> Array:
+    """See `ShardLayouts.unrecorded`. A parameter is the owner of its memory."""
+    numbered = sorted(enumerate(shards[path] for path in sorted(shards)), key=lambda item: not is_parameter(item[1]))
+    owners: dict[object, int] = {}
+    pairs = [
+        (number, owners.setdefault((_start_of(local), local.dtype, local.numel()), number))
+        for number, shard in numbered
+        if (local := local_part(shard)).is_contiguous() and local.numel()
+    ]
+    return np.array([pair for pair in pairs if pair[0] != pair[1]], np.int64).reshape(-1, 2)
 
 
 def _start_of(local: Any) -> tuple[str, int]:

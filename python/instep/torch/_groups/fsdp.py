@@ -15,6 +15,7 @@ import numpy as np
 import torch
 
 from ... import _native
+from ..._arrays.tensors import Array
 from ..._arrays.view import View, is_distributed
 from ..._errors import Refused, StateMismatch, UnsupportedType, UsageError, wrong_program
 from ..._process.group import gather
@@ -22,7 +23,7 @@ from ..._replica import Update
 from ..._state.shard_layouts import RECORDS_SHARDS
 from ..._step import Step
 from .._program.wire import SHARDED_OVER
-from .processes import processes, refusal
+from .processes import process, processes, refusal
 
 _HINT = (
     "hint: shard with fully_shard() alone, over all of the worker's processes, which is its default mesh. The job "
@@ -185,10 +186,12 @@ class Sharding:
                 "hint: call set_requires_gradient_sync(True) before the step's last backward()"
             )
 
-    def submit(self, step: Step) -> None:
+    def submit(self, step: Step, unrecorded_views: Array | None) -> None:
         if self.is_in_use:
             step.submit(f"{SHARDED_OVER}{processes()}", np.empty(0, np.int32), "max")
-            step.submit(RECORDS_SHARDS, np.empty(0, np.int32), "max")
+        if unrecorded_views is not None:
+            # The first process has rows of every tensor.
+            step.all_gather(RECORDS_SHARDS, unrecorded_views[:0] if process() else unrecorded_views)
 
     def begin_apply(self, update: Update) -> None:
         """An optimizer's rounding may depend on where the shards end, so a step is replayed as it was taken."""
