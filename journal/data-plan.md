@@ -31,18 +31,18 @@ It then submits an empty tensor whose shape has a digest of the change, and the 
 | calls `step.use(data, ...)` | The first, then any set with `begins_at` from that position on. The others are compared, and the program deals their positions. |
 | neither | The one set or mix that its first step reads, and any set whose `begins_at` the job then reaches. |
 
-The last row is a default, and is fixed for the loop. A step that reads other data gets `UsageError`, which names `step.use`. The exception is data that the step itself makes, such as a held-out set.
+The last row is a default, and is fixed for the loop. A loop that reads nothing leaves the plan as it is, unless its program has samplers: their sets then wait. A step that reads other data gets `UsageError`, which names `step.use`. The exception is data that the step itself makes, such as a held-out set.
 
-Reads can refute one thing: that the data are read at the job's positions. The stage is then *by hand*, as under a shuffle. The job still compares those data, but doesn't know where their passes end. So they keep their batch sizes, and can't go into a mix without a new pass. A mix whose weights change is refused there.
+Reads can refute a statement in two ways. A step that reads its samples from other data than it names is refused. And data may be read elsewhere than at the job's positions, which shows when a worker's first and last sample are not among the reads. The stage is then *by hand*, as under a shuffle. The job still compares those data, but doesn't know where their passes end. So they keep their batch sizes, and can't go into a mix without a new pass. A mix whose weights change is refused there.
 
 ## Members that differ
 They get an ordinary mismatch, which all of them see, with each group's shape. The shape also says what kind of change a group has.
 
 | the other group has | a member without it |
 | --- | --- |
-| a stage at a position that its program names | is refused, even in a majority, as the manual promises. |
+| a stage at a position that its program names | is refused, even in a majority, as the manual promises. A group that is only on trial has no such right. |
 | any other change | is refused if the mismatch names it. On a tie, those that keep the plan stay. |
-| any change, and this member has no samples | submits that group's shape in the next attempt, since it has read nothing. |
+| any change, and this member has read nothing | submits that group's shape in the next attempt. |
 
 A step with a change is tied. Under `batch=` a resize moves the step's end, so a survivor must not carry its change into the next attempt.
 
@@ -66,7 +66,26 @@ The steps of 0.3.0 replay with its reports, which are unchanged in python/instep
 
 Releases before 0.3.0 saved nothing about a bare set, so the first statement is taken as it is. A job that read other shards has left the same records, so no check can tell them apart. Demanding a flag once would stop every sound job, and prove nothing.
 
+## Wrong guesses
+- A loop whose first step read nothing was taken to have gone on to other data. A run that began with a skipped step was then refused in its second.
+- The reads of one attempt were taken to show where a step reads. Under DiLoCo a later attempt reads only the local steps that are left, so the evidence now lasts for the step.
+- Equal sets in one `step.use` were taken as one, so one of two that look alike could take the other's batch sizes unseen.
+
+## Cost
+The processor time of the loop's thread for a step of four items that does nothing else, in two runs on a busy machine:
+
+| data | 0.3.0 | now |
+| --- | --- | --- |
+| one set | 0.50 to 0.57 ms | 0.65 to 0.71 ms |
+| a mix of 3 sets | 0.80 to 0.85 ms | 0.69 to 0.71 ms |
+| a mix of 200 sets | 2.3 to 2.6 ms | 1.7 to 1.8 ms |
+| a mix of 5,000 stages | 36 ms | 0.7 ms |
+| 200 sets, of which a step reads one | 0.55 ms | 1.15 ms, with `step.use` |
+
+A step sends 16 bytes in place of 12,296. The package is no smaller than before, since the old reports stay for replays.
+
 ## What is left
+- A job's first data may begin in mid-pass by bare positions, if its process was started at that very step. A job that read the same set under 0.2.0 has the same state.
 - Sets with equal lengths and options and their own `read` look alike. A mix tells them apart by their places. Elsewhere they count as one.
 - Under `batch=`, positions that a lost worker owes may come after their sampler's turn has ended. The next sampler then gets them. A mix has no such gap.
 - A `Shuffle` and a program's own arrays know nothing of the job.

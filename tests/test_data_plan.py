@@ -394,3 +394,15 @@ def test_a_mix_that_follows_another_sampler_begins_a_pass_of_each_set():
         loader = DataLoader(data, batch_sampler=data.sampler(job), collate_fn=list)
         items = [item for step, batch in loader.batch_sampler.steps(loader, 17) if step.commit() for item in batch]
     assert_whole_passes(items, 0, 1)
+
+
+def test_sets_of_a_mix_that_share_an_order_cannot_begin_a_pass_with_different_sizes(cluster):
+    def program(batch):
+        data = mix([numbers(0), numbers(1, batch, seed=0)], {0: [1, 0], 10: [1, 1]})
+        with instep.join({}, id, global_batch=4) as job:
+            by_index(job, data, 30)
+
+    with pytest.raises(instep.StateMismatch, match="give them the same"):
+        run(cluster, program, batch=8)
+    run(cluster, program, batch=4)
+    assert_whole_passes(trained(cluster).values(), 0, 1)

@@ -9,7 +9,7 @@ from .._state.data_plan import Plan
 from .schedules import Schedule, Span
 
 HARM = "so some items would be trained twice and others never"
-SAME_EVERYWHERE = "hint: give every worker the same data and options, and don't add a rank to the seed"
+_SAME_EVERYWHERE = "hint: give every worker the same data and options, and don't add a rank to the seed"
 _KEEP_THE_MIX = (
     "hint: keep the job's sets in their places, and its weights under their positions. Add new sets at the end, with a "
     "weight of 0 so far, and new weights under position {position} or later, as in weights={{0: [3, 1, 0], {position}: "
@@ -95,6 +95,23 @@ def place_is_unknown(source: Source, position: int) -> NoReturn:
     )
 
 
+def stale(dealt: int, end: int) -> NoReturn:
+    refuse(
+        f"other members have new weights or data for the positions from {dealt} to {end - 1}, and this worker lacks "
+        f"them, {HARM}\nhint: start this host with the program that the others have. Make a set with begins_at before "
+        "the step that reaches it"
+    )
+
+
+def members_differ(own: Schedule | None, mismatch: Error, *, in_sizes: bool) -> NoReturn:
+    if in_sizes:
+        refuse(f"the members give their data set different batch sizes for its next pass, {HARM}\n{_SAME_EVERYWHERE}")
+    refuse(
+        f"this worker reads {described(own) if own else 'no instep.data'}, and another reads the data set or mix of "
+        f"another program, or has other batch sizes, {HARM}\n{_SAME_EVERYWHERE}. Sort any list of files\n{mismatch}"
+    )
+
+
 def not_stated(data: Schedule | None) -> NoReturn:
     refuse(
         f"this step reads {described(data) if data else 'a mix that only a child process has made'}, and the loop has "
@@ -121,4 +138,38 @@ def shuffled_mix() -> NoReturn:
         "hint: read it at step.samples, or through data.sampler(job). Give a trainer the mix itself, with no sampler "
         "that picks its items, and change the items in the collate function",
         UsageError,
+    )
+
+
+def unseen_sampler(sampler: object) -> NoReturn:
+    refuse(
+        f"the job began with start_step, so it has not seen where {sampler} stands in its pass\n"
+        "hint: give every sampler begins_at=, the position at which its first pass began. That is 0 for a "
+        'program\'s first sampler, and "next" for one that has had no step yet. If others have had turns '
+        "since, give the number of their samples as missed=",
+        UsageError,
+    )
+
+
+def early_sampler(sampler: object, stated: int, reached: int) -> NoReturn:
+    refuse(
+        f"{sampler} is to go on at position {stated}, but it has a step at {reached}, "
+        f"{HARM}\nhint: correct its begins_at=, or go on with the job's sampler until then",
+        UsageError,
+    )
+
+
+def keep_sizes(plan: Plan, source: Source, reason: str) -> NoReturn:
+    jobs = sorted({order.stages[-1].sizes for order in plan.orders.by_identity[source.identity]})
+    sizes = " and ".join("global_batch={}, micro_batch={}".format(*each) for each in jobs)
+    refuse(
+        f"this worker has other batch sizes for {described(source)}, and {reason}, {HARM}\n"
+        f"hint: leave these data sets their sizes, which are {sizes}. Those of join() may change all the same"
+    )
+
+
+def twins_differ(source: Source) -> NoReturn:
+    refuse(
+        f"this step begins a pass of two sets that look like {described(source)}. They share one order in the job, "
+        f"{HARM}\nhint: give them the same global_batch and micro_batch"
     )

@@ -10,12 +10,10 @@ The change depends on neither the worker's rank nor its reads. Those can only ge
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
-from .._errors import UsageError
 from .._state.data_orders import Source, offset_of_passes
 from .._state.data_plan import ENDLESS, Change, JobStage, Name, Part, Plan
 from . import refusals
 from .board import made
-from .refusals import HARM, described, refuse
 from .schedules import Span, Statement, Turn
 
 
@@ -127,28 +125,12 @@ def _check_bare(plan: Plan, source: Source, own: int, jobs: int | None, attempt:
 def _first_of_sampler(source: Source, turn: Turn, attempt: Attempt) -> int:
     """The own position with which a set enters the job."""
     if turn.lacks_beginning:
-        refuse(unseen_sampler(f"the sampler of {described(source)}"), UsageError)
+        refusals.unseen_sampler(f"the sampler of {refusals.described(source)}")
     position = max(attempt.dealt, source.begins_at)
     first = position if turn.begins_at is None else turn.begins_at
     if attempt.first_sample is not None and first + turn.missed > (reached := max(attempt.dealt, attempt.first_sample)):
-        refuse(early_sampler(f"the sampler of {described(source)}", first + turn.missed, reached), UsageError)
+        refusals.early_sampler(f"the sampler of {refusals.described(source)}", first + turn.missed, reached)
     return position - turn.missed + offset_of_passes(first, source.size)
-
-
-def unseen_sampler(sampler: object) -> str:
-    return (
-        f"the job began with start_step, so it has not seen where {sampler} stands in its pass\n"
-        "hint: give every sampler begins_at=, the position at which its first pass began. That is 0 for a "
-        'program\'s first sampler, and "next" for one that has had no step yet. If others have had turns '
-        "since, give the number of their samples as missed="
-    )
-
-
-def early_sampler(sampler: object, stated: int, reached: int) -> str:
-    return (
-        f"{sampler} is to go on at position {stated}, but it has a step at {reached}, "
-        f"{HARM}\nhint: correct its begins_at=, or go on with the job's sampler until then"
-    )
 
 
 def change_of(plan: Plan, statement: Statement, attempt: Attempt, converted: Iterable[JobStage] = ()) -> Change:
@@ -198,15 +180,12 @@ def _sizes(plan: Plan, after: Plan, sources: Iterable[Source]) -> tuple[Source, 
             changed += twins
         elif len(orders) > 1:
             if not own <= jobs or len(own) < min(len(twins), len(jobs)):
-                keep_sizes(plan, twins[0], "only their batch sizes say which of the job's sets that is")
+                refusals.keep_sizes(plan, twins[0], "only their batch sizes say which of the job's sets that is")
         elif own != jobs and after.orders.by_identity[identity][0].passes > orders[0].passes:
             if after.orders.by_identity[identity][0].passes == ENDLESS:
-                keep_sizes(plan, twins[0], "the job can't tell where its passes end")
+                refusals.keep_sizes(plan, twins[0], "the job can't tell where its passes end")
             if len(own) > 1:
-                refuse(
-                    f"this step begins a pass of two sets that look like {described(twins[0])}. They share one order "
-                    f"in the job, {HARM}\nhint: give them the same global_batch and micro_batch"
-                )
+                refusals.twins_differ(twins[0])
             changed += twins
     return tuple(changed)
 
@@ -216,13 +195,4 @@ def check_sizes_by_hand(plan: Plan, sources: Mapping[Name, Source]) -> None:
     for source in sources.values():
         order = plan.orders.find(source.identity, source.sizes)
         if order and order.passes < ENDLESS and order.stages[-1].sizes != source.sizes:
-            keep_sizes(plan, source, "the job can't tell where its passes end")
-
-
-def keep_sizes(plan: Plan, source: Source, reason: str) -> None:
-    jobs = sorted({order.stages[-1].sizes for order in plan.orders.by_identity[source.identity]})
-    sizes = " and ".join("global_batch={}, micro_batch={}".format(*each) for each in jobs)
-    refuse(
-        f"this worker has other batch sizes for {described(source)}, and {reason}, {HARM}\n"
-        f"hint: leave these data sets their sizes, which are {sizes}. Those of join() may change all the same"
-    )
+            refusals.keep_sizes(plan, source, "the job can't tell where its passes end")

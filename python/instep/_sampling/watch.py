@@ -15,9 +15,9 @@ from .._state.data_plan import Change, JobStage, Name, Plan
 from .._state.structure import Structure
 from . import refusals, released, rule
 from .board import Moment, Sampled, begin_job, made, sampled_as
-from .headers import CHANGE, HEADER, REACH, Header, Kind, headers_in, is_tie
+from .headers import CHANGE, HEADER, REACH, Dispute, Header, Kind
 from .reads import Loop, Reads, with_successors
-from .refusals import HARM, SAME_EVERYWHERE, described, refuse
+from .refusals import HARM, described, refuse
 from .schedules import Schedule, Statement, Turn
 
 
@@ -326,34 +326,16 @@ class DataWatch:
             statement = with_successors(statement, self._dealt, end)
         # It may have been late for the attempt, or have carried its header from one with another end.
         own = self._change(statement, self._attempt(end))[0] if statement else self._own
-        headers = headers_in(refusal)
-        leading = max(headers, key=lambda each: (each.kind == Kind.NAMED_POSITION, each.kind != Kind.NO_CHANGE))
+        dispute = Dispute(refusal)
         if not (self._samples and statement) and own.kind == Kind.NO_CHANGE:
-            borrows = leading not in (self._borrowed, own) and _native.place_in_group()[1] == 1
-            self._borrowed = leading if borrows else None
+            borrows = dispute.leading not in (self._borrowed, own) and _native.place_in_group()[1] == 1
+            self._borrowed = dispute.leading if borrows else None
             return not refusal.raised_on_all
-        if leading.kind == Kind.NAMED_POSITION and own.kind != Kind.NAMED_POSITION:
-            refuse(
-                f"other members have new weights or data for the positions from {self._dealt} to {end - 1}, and this "
-                f"worker lacks them, {HARM}\nhint: start this host with the program that the others have. Make a set "
-                "with begins_at before the step that reaches it"
-            )
+        if dispute.is_stale(own):
+            refusals.stale(self._dealt, end)
         if not is_named:
             return True
-        others = {each.kind for each in headers if each != own}
-        wins = own.kind == Kind.NAMED_POSITION and own.kind not in others
-        stays = own.kind == Kind.NO_CHANGE and is_tie(refusal)
-        # Members without samples may be what the others consist of.
-        may_win = own.kind > Kind.BATCH_SIZES and others == {Kind.NO_CHANGE} and not self._has_retried
-        if not refusal.raised_on_all and (wins or stays or may_win or own != self._own):
+        if not refusal.raised_on_all and (own != self._own or dispute.may_stay(own, has_retried=self._has_retried)):
             self._has_retried = True
             return True
-        if Kind.OTHER_DATA > max(own.kind, *others):
-            refuse(
-                f"the members give their data set different batch sizes for its next pass, {HARM}\n{SAME_EVERYWHERE}"
-            )
-        data = statement and statement.data_at(end)
-        refuse(
-            f"this worker reads {described(data) if data else 'no instep.data'}, and another reads the data set or mix "
-            f"of another program, or other batch sizes, {HARM}\n{SAME_EVERYWHERE}. Sort any list of files\n{refusal}"
-        )
+        refusals.members_differ(statement.data_at(end) if statement else None, refusal, in_sizes=dispute.is_about_sizes)

@@ -23,7 +23,7 @@ def content_of(marks: list[Any]) -> int:
     return int.from_bytes(hashlib.blake2b(described, digest_size=4).digest(), "little") | 1
 
 
-def digests_of_rows(dataset: Any) -> dict[str, int]:
+def digests_of_rows(dataset: Any) -> dict[str, Any]:
     """The keywords of `Shards` for some rows of a `datasets.Dataset`. To read all would slow every start."""
     from pyarrow import types
 

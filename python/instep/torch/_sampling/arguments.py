@@ -11,11 +11,11 @@ from typing import Any
 
 import numpy as np
 
-from ..._errors import MismatchError, StateMismatch, UsageError, wrong_program
+from ..._errors import MismatchError, StateMismatch, wrong_program
 from ..._native import note_wrong_arguments
 from ..._replica import Replica, Update
 from ..._sampling.board import Sampled, sampled_as
-from ..._sampling.rule import early_sampler, unseen_sampler
+from ..._sampling.refusals import HARM, early_sampler, unseen_sampler
 from ..._sampling.schedules import Turn
 from ..._sampling.watch import ReleasedPlace
 from ..._step import Step
@@ -33,7 +33,6 @@ _FROM_A_CHECKPOINT = "torch/samplers need beginnings"
 _PLACES = "torch/samplers before start_step"
 """Only a first step that 594fb2cb has saved may have it."""
 _NOT_STATED = -1, 0
-_HARM = "so some items would be trained twice and others never"
 _LEAVE_OUT = "To leave one out on purpose, call {} before you make the others"
 _HINT = (
     "hint: give the sampler the same arguments on every worker and in every run, and don't add a rank to the seed. "
@@ -128,7 +127,7 @@ class Sampling:
         )
         if is_other_yielder or self._asked - self._of_first_local_step:
             raise wrong_program(
-                f"the loop has changed its sampler inside one of the job's steps, {_HARM}\n"
+                f"the loop has changed its sampler inside one of the job's steps, {HARM}\n"
                 f"hint: change it only after a multiple of {self._turns.count} local steps, as `until` does"
             )
 
@@ -197,7 +196,7 @@ class Sampling:
         if self.order and self.order.epoch == order.epoch and self.order != order and not self._adopts:
             note_wrong_arguments()
             raise StateMismatch(
-                f"this worker's sampler gives epoch {order.epoch} another order than the job has begun it in, {_HARM}\n"
+                f"this worker's sampler gives epoch {order.epoch} another order than the job has begun it in, {HARM}\n"
                 "hint: seed the sampler alike on every worker and in every run, and let its order depend only on the "
                 "epoch. To finish this epoch in the new order all the same, use "
                 f"`instep run --adopt-settings {step.number - 1}`"
@@ -220,7 +219,7 @@ class Sampling:
             position = step._job.fresh_positions()[0]
             remedy = others[0].remedy.format(position=position) if others else _LEAVE_OUT.format(lacking[0].call())
             raise StateMismatch(
-                f"this worker has {_named(in_use)}, but the job has trained with {_named(lacking)}, {_HARM}\n"
+                f"this worker has {_named(in_use)}, but the job has trained with {_named(lacking)}, {HARM}\n"
                 f"{_HINT}. {remedy}"
             )
 
@@ -229,12 +228,10 @@ class Sampling:
             if claim.data or self._places.has(arguments):
                 continue
             if (self._needs_beginnings or self._is_first_step) and not claim.has_beginning:
-                note_wrong_arguments()
-                raise UsageError(unseen_sampler(arguments))
+                unseen_sampler(arguments)
             reached = max(self._places.end, min(step.samples, default=0))
             if claim is yielder and claim.stated and step.samples and sum(claim.stated) > reached:
-                note_wrong_arguments()
-                raise UsageError(early_sampler(arguments, sum(claim.stated), reached))
+                early_sampler(arguments, sum(claim.stated), reached)
 
     def apply(self, update: Update) -> None:
         self._needs_beginnings |= _FROM_A_CHECKPOINT in update
