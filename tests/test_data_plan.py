@@ -11,7 +11,7 @@ import torch
 from torch.utils.data import ConcatDataset, DataLoader
 
 import instep.torch
-from harness import first_to, log
+from harness import await_flag, first_to, log
 from in_process import Killed, run_here
 from instep.data import Shards, mix
 
@@ -406,3 +406,28 @@ def test_sets_of_a_mix_that_share_an_order_cannot_begin_a_pass_with_different_si
         run(cluster, program, batch=8)
     run(cluster, program, batch=4)
     assert_whole_passes(trained(cluster).values(), 0, 1)
+
+
+def with_a_pause(is_new):
+    data = mixed(66) if is_new else numbers(0)
+    with instep.join({}, id, global_batch=4) as job:
+        by_index(job, data, 13)
+        log("waiting")
+        job.excuse(120)
+        await_flag("go on")
+        job.excuse(0)
+        by_index(job, data, 20)
+
+
+def test_a_version_on_trial_cannot_end_the_others_with_its_weights(cluster):
+    cluster.coordinator(store=cluster.store(), patience=600)
+    old = cluster.host(with_a_pause, args={"is_new": False}, program_version="old")
+    cluster.wait_events("waiting")
+    # So the new version takes part before its weights begin, and too briefly to be proved.
+    cluster.operate("resize", "--min-workers", 2)
+    new = cluster.host(with_a_pause, args={"is_new": True}, program_version="new")
+    cluster.flag("go on")
+    assert new.wait(120) == 1 and "StateMismatch" in new.output() and cluster.events("items", host=new.name)
+    cluster.operate("resize", "--min-workers", 1)
+    cluster.finish(old)
+    assert list(trained(cluster).values()) == list(map(numbers(0).__getitem__, range(80)))

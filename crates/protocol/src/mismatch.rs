@@ -280,7 +280,12 @@ impl<'a> Case<'a> {
                 groups.entry(label).or_default().push(Rank(rank as u32));
             }
         }
-        let mut groups: Vec<_> = groups.into_iter().collect();
+        // python/instep/_sampling/headers.py reads this mark.
+        let marked = |(label, ranks): (String, Vec<Rank>)| match self.weight(&ranks).voters {
+            0 => (format!("{label} (on trial)"), ranks),
+            _ => (label, ranks),
+        };
+        let mut groups: Vec<_> = groups.into_iter().map(marked).collect();
         groups.sort_by_key(|(_, ranks)| (Reverse(self.weight(ranks)), ranks[0]));
         groups
     }

@@ -12,7 +12,7 @@ HEADER = "instep::data plan"
 CHANGE = f"{HEADER}, change"
 REACH = f"{HEADER}, reach"
 """The position after the step's last, and whether any member reads at positions of its own."""
-_ON_TRIAL = " on trial"
+_ON_TRIAL = " (on trial)"
 """It ends the label of a group in which nobody has a vote."""
 
 
