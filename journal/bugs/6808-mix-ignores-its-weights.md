@@ -7,4 +7,4 @@ Status: fixed.
 - **Cause.** Each cut epoch began at a multiple of the mix's length. And the job took a mix to deal the step's samples, wherever it was read.
 - **Fix.** A trainer reads a mix at consecutive positions. A mix whose weights change is refused if a step reads it elsewhere than at its samples.
 - **Test.** Scenarios 6808 and 6809 in tests/attacks.
-- **Cost.** A job that 0.3.0 began with cut epochs keeps its order, since it must go on with the same items. The changelog says so.
+- **Cost.** A job that 0.3.0 began with cut epochs or a shuffle keeps its order, since it must go on with the same items. The changelog says so.

@@ -1,6 +1,6 @@
 """What a worker's processes have read in one attempt. That gives a loop its default, and may refute a statement."""
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from .._state.data_orders import MIX_SIZES, Source
 from . import refusals
@@ -16,7 +16,8 @@ class Loop:
     is_default: bool = True
     named: tuple[Schedule, ...] | None = None
     """The arguments of `step.use`. Whatever else the steps read is only evaluated."""
-    was_at_jobs_positions: bool = False
+    at_jobs_positions: set[Source] = field(default_factory=set)
+    """The rows of the data that its last step has read there."""
     first_clock: int = 0
     """The board's in the loop's first attempt."""
 

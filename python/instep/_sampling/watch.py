@@ -3,7 +3,6 @@
 import contextlib
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from typing import NamedTuple
 
 import numpy as np
 
@@ -18,15 +17,8 @@ from .board import Moment, Sampled, begin_job, made, sampled_as
 from .headers import CHANGE, HEADER, REACH, Dispute, Header, Kind
 from .reads import Loop, Reads, with_successors
 from .refusals import HARM, described, refuse
+from .released import SamplersPlace
 from .schedules import Schedule, Statement, Turn
-
-
-class ReleasedPlace(NamedTuple):
-    """Where a set's sampler stood under an earlier release."""
-
-    own: int
-    end: int
-    """The position after the last that any sampler had had."""
 
 
 def plan_after(plan: Plan, tensors: Mapping[str, bytes]) -> Plan:
@@ -45,14 +37,14 @@ class DataWatch:
         self.board = begin_job()
         self.loads = 0
         """During a load and its replay, a loader's processes follow earlier plans."""
-        self.released_place: Callable[[Sampled], ReleasedPlace | None] = lambda _: None
+        self.released_place: Callable[[Sampled], SamplersPlace | None] = lambda _: None
         self.has_a_shuffle = self.has_new_shuffle = False
         """Whether an `instep.torch.Sampler` has this step, and whether one takes over in it."""
         self._structure: Structure
         self._followed: Plan | None = None
         self._known = Plan()
         """The job's plan, with the places that an earlier release has saved for the stated sets."""
-        self._released: dict[Name, ReleasedPlace] = {}
+        self._released: dict[Name, SamplersPlace] = {}
         self._looked_up: set[Schedule] = set()
         self._loop = self._last_loop = Loop()
         self._step: object = None
@@ -85,7 +77,7 @@ class DataWatch:
         self.loads += 1
         self.board.rows()["reach"] = 0
         self._released, self._looked_up, self._has_stepped_without_data = {}, set(), False
-        self._loop.was_at_jobs_positions = False
+        self._loop.at_jobs_positions = set()
 
     def _publish(self) -> None:
         plan = self._structure.data
@@ -118,6 +110,10 @@ class DataWatch:
         """For one that consists of several of the loop's."""
         if step is self._step:
             self.board.header["moment"] = Moment.IN_A_STEP
+
+    def check_may_shuffle(self, data: Schedule) -> None:
+        if len(data.spans) > 1 and not released.has_shuffled(self._structure.data, data):
+            refusals.shuffled_mix()
 
     def note_shuffle(self) -> None:
         self._reads.is_shuffled = True
@@ -199,8 +195,7 @@ class DataWatch:
         plan = self._structure.data
         if plan.stage or not statement.main or not (plan.orders.all or self._released):
             return []
-        samplers = {name: place.own + self._dealt - place.end for name, place in self._released.items()}
-        return list(filter(None, [released.stage_of(plan, statement, self._dealt, samplers)]))
+        return list(filter(None, [released.stage_of(plan, statement, self._dealt, self._released)]))
 
     def _attempt(self, end: int) -> rule.Attempt:
         turn = self._loop.statement and self._loop.statement.turn
@@ -242,18 +237,23 @@ class DataWatch:
         data = statement.data_at(self._samples[-1]) if self._samples else None
         if statement.is_by_hand or not self._samples:
             return statement, False
-        is_there = data is not None and (
-            statement.turn is not None or reads.are_at_jobs_positions(data, as_before=loop.was_at_jobs_positions)
-        )
+        before = loop.at_jobs_positions
+        mixes = [each for each in statement.beside if len(each.spans) > 1]
+        loop.at_jobs_positions = {
+            each.row
+            for each in filter(None, [data, *mixes])
+            if (each is data and statement.turn) or reads.are_at_jobs_positions(each, as_before=each.row in before)
+        }
+        is_there = data is not None and data.row in loop.at_jobs_positions
         if loop.named is None:
             reads.check_are_stated(statement)
         elif loop.named and not is_there:
             reads.check_is_true(statement)
-        if data and not is_there and reads.has_read(data) and len(data.spans) > 1:
-            refusals.shuffled_mix()
-        if data and not is_there and not reads.has_read(data) and loop.is_default and loop.was_at_jobs_positions:
+        for each in filter(None, [data, *mixes]):
+            if each.row not in loop.at_jobs_positions and reads.has_read(each):
+                self.check_may_shuffle(each)
+        if data and not is_there and not reads.has_read(data) and loop.is_default and data.row in before:
             reads.check_none_is_ahead(data, loop)
-        loop.was_at_jobs_positions = is_there
         return statement, is_there
 
     def _change(self, statement: Statement | None, attempt: rule.Attempt) -> tuple[Header, bytes]:

@@ -142,7 +142,7 @@ class Plan:
 
     def after(self, change: Change, end: int, *, is_by_hand: bool = False) -> "Plan":
         """`end` is the position after the step's last."""
-        plan = self._with_sizes(change.sources) if change.sources or change.stages else self
+        plan = self._with_sizes(change.sources) if change.sources else self
         plan = functools.reduce(Plan.entering, change.stages, plan)
         if change.beside is not None:
             identities = [identity for _, sets in change.beside for identity in sets]
@@ -156,7 +156,7 @@ class Plan:
         return plan._dealt_up_to(end)._forgetting() if change.stages else plan._dealt_up_to(end)
 
     def _with_sizes(self, sources: Iterable[Source]) -> "Plan":
-        orders = {order: order for order in self.orders.all if not order.is_of_a_mix}
+        orders = {order: order for order in self.orders.all}
         for source in sources:
             if order := self.orders.find(source.identity, source.sizes):
                 orders[order] = order._replace(stages=order.stages_with(source.sizes))

@@ -11,7 +11,6 @@ from torch.utils.data import BatchSampler, DistributedSampler, RandomSampler, Se
 
 from .._errors import StateMismatch, unsupported
 from .._native import note_wrong_arguments
-from .._sampling.refusals import shuffled_mix
 from ..data import Mix, Shards
 from ..data._shards import InOrder
 from ..torch._sampling.turns import EpochOrder, SamplerArguments
@@ -53,10 +52,6 @@ class Epochs:
         self._begins_passes = not isinstance(self._shards, Mix)
         """Whether an epoch that is cut begins with a pass. A mix has none, and its weights count positions."""
 
-    def check_has_weights(self) -> None:
-        if isinstance(self._shards, Mix) and len(self._shards._schedule.spans) > 1 and not self._has_order_of_shards:
-            shuffled_mix()
-
     def index(self, epoch: int, place: int) -> int | None:
         """`None` in the padding after an epoch's last item."""
         if (order := self._stock_order(epoch)) is not None:
@@ -76,7 +71,7 @@ class Epochs:
 
     @functools.cached_property
     def _is_drawn(self) -> bool:
-        return not (self._has_order_of_shards or type(self._sampler) is SequentialSampler or self._is_shuffle)
+        return not (self.has_order_of_shards or type(self._sampler) is SequentialSampler or self._is_shuffle)
 
     @functools.cached_property
     def _is_shuffle(self) -> bool:
@@ -92,7 +87,7 @@ class Epochs:
         return len(sampler) if len(sampler) > len(sampler.data_source) == len(self._shards) else None
 
     @functools.cached_property
-    def _has_order_of_shards(self) -> bool:
+    def has_order_of_shards(self) -> bool:
         """Shards are read in their own order, which is sequential, unless the sampler chooses among their items."""
         if self._shards is None:
             return False
@@ -114,7 +109,7 @@ class Epochs:
         if self._is_drawn:
             return None
         size = len(self._loader.dataset)
-        if self._has_order_of_shards:
+        if self.has_order_of_shards:
             length = min(self._long_epoch or size, self._most)
             length = max(size, length) if self._begins_passes else length
             return range(epoch * length, (epoch + 1) * length)[: self._most]
@@ -140,7 +135,7 @@ class Epochs:
         """
         shards = self._shards
         content = 0 if shards is None else digest_of([shards.content, shards.fingerprint], 8) & 0xFFFFFFFF or 1
-        if isinstance(shards, Mix) and self._has_order_of_shards and self._most < len(shards):
+        if isinstance(shards, Mix) and self.has_order_of_shards and self._most < len(shards):
             # A job of 0.3.0 goes on as it began.
             self._begins_passes = jobs is not None and jobs.content == content
             content = content if self._begins_passes else digest_of([content], 4) or 1
@@ -150,7 +145,7 @@ class Epochs:
         own = SamplerArguments(self.samples if self._is_drawn else len(first), fingerprint_of(first), True, content)
         if jobs is None:
             return own
-        if shards is not None and not jobs.content and (self._is_drawn or not own.may_be(jobs)):
+        if is_early and shards is not None and not jobs.content and (self._is_drawn or not own.may_be(jobs)):
             _refuse(
                 "the job began under 0.2.0, which took only the length of a sampler over an instep.data set",
                 f"to go on in the job's order, make the loader with sampler=data.in_order({jobs.size})",

@@ -16,8 +16,8 @@ from ..._native import note_wrong_arguments
 from ..._replica import Replica, Update
 from ..._sampling.board import Sampled, sampled_as
 from ..._sampling.refusals import HARM, early_sampler, unseen_sampler
+from ..._sampling.released import SamplersPlace
 from ..._sampling.schedules import Turn
-from ..._sampling.watch import ReleasedPlace
 from ..._step import Step
 from .claims import Claim
 from .turns import OF_INSTEP_DATA, EpochOrder, Place, Places, SamplerArguments, Stated, Turns
@@ -91,9 +91,10 @@ class Sampling:
         lacks_beginning = (self._needs_beginnings or self._is_first_step) and not claim.has_beginning
         return Turn(begins_at, missed, is_first=not self._places.end, lacks_beginning=lacks_beginning)
 
-    def _released_place(self, data: Sampled) -> ReleasedPlace | None:
+    def _released_place(self, data: Sampled) -> SamplersPlace | None:
         place = self._places.last(_arguments_of(data))
-        return place and ReleasedPlace(place.own_position(place.end, data.size), self._places.end)
+        end = self._places.end
+        return place and SamplersPlace(place.own_position(place.end, data.size), end, place.end == end >= self._dealt)
 
     def released_position(self, data: Sampled, position: int) -> int | None:
         """A set's own position in a turn that its sampler has had under an earlier release."""
