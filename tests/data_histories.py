@@ -196,11 +196,13 @@ class History:
         args = {"programs": programs, "until": self.step + 5, "start": self.start}
         options = {"dir": self.cluster.dir / self.folder, "min_workers": 3, "patience": 600, "restarts": 0}
         host = self.cluster.host(worker, 3, args, **options)
-        wait_until(lambda: "this worker lacks them" in host.output() or not host.running, "a refusal", 120)
-        assert "this worker lacks them" in host.output(), self.story
+        wait_until(lambda: "StateMismatch" in host.output() or not host.running, "a refusal", 120)
+        # In a smaller step, a stale member may have no samples, and then reads nothing.
+        assert "StateMismatch" in host.output() or (stale["batch"] < 6 and host.wait() == 0), self.story
+        wait_until(lambda: sum(it.step > self.step for it in self.cluster.events("items")) % 3 == 0, "all notes")
         host.kill()
         self.note(new)
-        assert self.end <= position, self.story
+        assert self.end <= position or stale["batch"] < 6, f"a stale member with samples has stayed: {self.story}"
         self.go(new)
 
     def go(

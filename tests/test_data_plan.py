@@ -18,6 +18,12 @@ from instep.data import Shards, mix
 SIZE = 28
 
 
+@pytest.fixture(autouse=True)
+def forget_the_last_job():
+    """A process keeps the plan of a job that it has left, and that decides what its data sets give."""
+    instep._sampling.board.begin_job()
+
+
 def numbers(number, batch=4, **options):
     def read(shard, start):
         return range(100 * number + 7 * shard + start, 100 * number + 7 * shard + 7)

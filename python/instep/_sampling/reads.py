@@ -56,13 +56,9 @@ class Reads:
 
     def _all(self) -> list[tuple[Schedule, bool]]:
         """The data that the attempt has read, and whether it has made them too."""
-        rows, found = self._board.rows(), []
-        for row in rows[rows["read"] == self._clock]:
-            key = Source(*row["key"].tolist())
-            if key not in made().all and key.sizes == MIX_SIZES:
-                refusals.not_stated(None)
-            found.append((made().all.get(key) or Schedule.of_set(key), bool(row["made"] == self._clock)))
-        return found
+        rows = self._board.rows()
+        read = rows[rows["read"] == self._clock]
+        return [(schedule_of(Source(*row["key"].tolist())), bool(row["made"] == self._clock)) for row in read]
 
     def default(self) -> Statement | None:
         """The one data set or mix that has been read, and any that follow it by `begins_at`."""
@@ -101,7 +97,14 @@ class Reads:
                 refusals.not_stated(made().all.get(key))
 
 
-def with_successors(statement: Statement, dealt: int, end: int) -> Statement:
-    """Adds each set that the program has made with a `begins_at` that this step reaches."""
-    later = [data for data in made().with_beginning if dealt <= data.row.begins_at < end and made().stands_alone(data)]
+def schedule_of(row: Source) -> Schedule:
+    """A row says all about a set that another process has made, but not about a mix."""
+    if row not in made().all and row.sizes == MIX_SIZES:
+        refusals.not_stated(None)
+    return made().all.get(row) or Schedule.of_set(row)
+
+
+def with_successors(statement: Statement, first: int, end: int) -> Statement:
+    """Adds each set that the program has made with a `begins_at` among these positions."""
+    later = [data for data in made().with_beginning if first <= data.row.begins_at < end and made().stands_alone(data)]
     return replace(statement, main=Statement.of([*statement.main, *later]).main) if later else statement

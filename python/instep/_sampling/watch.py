@@ -9,13 +9,14 @@ import numpy as np
 from .. import _native
 from .._arrays.tensors import Array
 from .._errors import MismatchError, Refused, UnsupportedType, UsageError
+from .._process.group import gather
 from .._state import released_reports
 from .._state.data_plan import Change, JobStage, Name, Plan
 from .._state.structure import Structure
 from . import refusals, released, rule
 from .board import Moment, Sampled, begin_job, made, sampled_as
 from .headers import CHANGE, HEADER, REACH, Dispute, Header, Kind
-from .reads import Loop, Reads, with_successors
+from .reads import Loop, Reads, schedule_of, with_successors
 from .refusals import HARM, described, refuse
 from .released import SamplersPlace
 from .schedules import Schedule, Statement, Turn
@@ -208,32 +209,48 @@ class DataWatch:
             may_be_in_mid_pass=turn.is_first if turn else not self._has_stepped_without_data,
         )
 
-    def _default(self) -> Statement | None:
+    def _default(self, busy: int | None) -> Statement | None:
+        """`busy` is how many processes of a group have samples. Those tell the others."""
+        default = None
         if self._samples:
             earlier = self._last_loop.statement
             data = earlier.data_at(self._samples[-1]) if earlier and not earlier.turn else None
-            return earlier if data and self._reads.are_at_jobs_positions(data) else self._reads.default()
-        # A process can't take over another member's header, since the rest of its group has its own.
-        if _native.place_in_group()[1] == 1:
-            return None
-        stage, alone = self._known.stage, made().alone()
-        jobs = [it for it in alone if stage and (span := it.at(stage.since)) and span.is_the_jobs(stage)]
-        return Statement.of(jobs or alone) if len(jobs or alone) == 1 else None
+            default = earlier if data and self._reads.are_at_jobs_positions(data) else self._reads.default()
+        if busy and busy < _native.place_in_group()[1]:
+            rows = max(gather("the data of a loop", [each.row for each in default.main] if default else []), key=len)
+            default = default or (Statement.of(list(map(schedule_of, rows))) if rows else None)
+        return default
 
-    def _settle(self, end: int) -> tuple[Statement | None, bool]:
+    def _stated(self, end: int, *, has_samples: bool) -> Statement | None:
+        """What the loop has stated for this step, if anything. `has_samples` is about the whole worker."""
+        loop, stage = self._loop, self._known.stage
+        if loop.statement and loop.is_default:
+            loop.statement = with_successors(loop.statement, min([self._dealt, *self._samples]), end)
+        if loop.statement or has_samples or not stage:
+            return loop.statement
+        # A worker without samples has read nothing, but may be the only one with the next weights.
+        jobs = [it for it in made().alone() if (span := it.at(stage.since)) and span.is_the_jobs(stage)]
+        return with_successors(Statement.of(jobs), self._dealt, end) if len(jobs) == 1 else None
+
+    def _has_samples(self, job: _native.Job) -> bool:
+        return bool(self._samples or job.busy_processes())
+
+    def _settle(self, job: _native.Job, end: int) -> tuple[Statement | None, bool]:
         """The step's statement, and whether its reads are at the job's positions. `None` leaves the plan as it is."""
         loop = self._loop
-        if loop.statement is None and (default := self._default()):
+        if loop.statement is None and (default := self._default(job.busy_processes())):
             loop.statement = default
             self._prepare(default)
+        elif loop.statement and loop.is_default and self._samples and not loop.statement.data_at(self._samples[0]):
+            # A lost worker has owed positions from before the data that the loop has begun with.
+            earlier = self._reads.default() or Statement()
+            loop.statement = replace(loop.statement, main=Statement.of([*loop.statement.main, *earlier.main]).main)
         self._last_loop = loop
-        if loop.statement is None:
+        if (statement := self._stated(end, has_samples=self._has_samples(job))) is None:
             # A loop that reads by position may skip a step. Any other that reads nothing has other data.
             has_other_data = self.has_a_shuffle or made().has_a_sampler or not made().all
-            return Statement() if self._samples and has_other_data else None, False
-        if loop.is_default:
-            loop.statement = with_successors(loop.statement, self._dealt, end)
-        statement, reads = loop.statement, self._reads
+            return Statement() if has_other_data and self._has_samples(job) else None, False
+        reads = self._reads
         data = statement.data_at(self._samples[-1]) if self._samples else None
         if statement.is_by_hand or not self._samples:
             return statement, False
@@ -281,7 +298,7 @@ class DataWatch:
         if not (len(self.board.rows()) or self._known.stage or self._borrowed):
             return
         end = job.fresh_positions()[1]
-        statement, is_there = self._settle(end)
+        statement, is_there = self._settle(job, end)
         attempt = replace(self._attempt(end), is_at_jobs_positions=is_there)
         self._own, change = self._change(statement, attempt)
         if change:
@@ -290,7 +307,7 @@ class DataWatch:
                 job.membership(ticket)
             if (end := job.fresh_positions()[1]) != attempt.end:
                 self._own, change = self._change(statement, replace(attempt, end=end))
-        borrowed = self._borrowed if statement is None or not self._samples else None
+        borrowed = self._borrowed if statement is None or not self._has_samples(job) else None
         header = borrowed or self._own
         if not (header.length or self._known.stage):
             return
@@ -321,15 +338,13 @@ class DataWatch:
         if self._is_judged or not (isinstance(refusal, MismatchError) and refusal.tensor == HEADER):
             return False
         self._is_judged = True
-        statement, end = self._loop.statement, job.fresh_positions()[1]
-        if statement and self._loop.is_default:
-            statement = with_successors(statement, self._dealt, end)
+        end, has_samples = job.fresh_positions()[1], self._has_samples(job)
+        statement = self._stated(end, has_samples=has_samples)
         # It may have been late for the attempt, or have carried its header from one with another end.
         own = self._change(statement, self._attempt(end))[0] if statement else self._own
         dispute = Dispute(refusal)
-        if not (self._samples and statement) and own.kind == Kind.NO_CHANGE:
-            borrows = dispute.leading not in (self._borrowed, own) and _native.place_in_group()[1] == 1
-            self._borrowed = dispute.leading if borrows else None
+        if not (has_samples and statement) and own.kind == Kind.NO_CHANGE:
+            self._borrowed = None if dispute.leading in (self._borrowed, own) else dispute.leading
             return not refusal.raised_on_all
         if dispute.is_stale(own):
             refusals.stale(self._dealt, end)

@@ -145,7 +145,7 @@ class Epochs:
         own = SamplerArguments(self.samples if self._is_drawn else len(first), fingerprint_of(first), True, content)
         if jobs is None:
             return own
-        if is_early and shards is not None and not jobs.content and (self._is_drawn or not own.may_be(jobs)):
+        if isinstance(shards, Shards) and not jobs.content and (self._is_drawn or not own.may_be(jobs)):
             _refuse(
                 "the job began under 0.2.0, which took only the length of a sampler over an instep.data set",
                 f"to go on in the job's order, make the loader with sampler=data.in_order({jobs.size})",

@@ -88,6 +88,11 @@ impl<R: Replica> AnyJob<R> {
         matches!(self, Self::Grouped(job) if job.is_padding())
     }
 
+    /// How many of a group's processes have samples in the last attempt on offer.
+    pub fn busy_processes(&self) -> Option<usize> {
+        if let Self::Grouped(job) = self { Some(job.busy_processes()) } else { None }
+    }
+
     /// A group gets its previews only at meetings.
     pub fn poll_previews(&mut self) -> Result<(), Error> {
         if let Self::Plain(job) = self { job.poll_previews() } else { Ok(()) }

@@ -324,6 +324,12 @@ impl<R: Replica> GroupJob<R> {
         self.step.as_ref().is_some_and(|step| step.submissions.is_padding())
     }
 
+    /// How many processes have samples in the last attempt on offer.
+    pub fn busy_processes(&self) -> usize {
+        let Some(start) = &self.standing.last_start else { return 0 };
+        (0..self.cut.processes).filter(|process| !self.cut.dealt(&start.samples, *process).is_empty()).count()
+    }
+
     pub fn upcoming(&self, k: usize) -> Vec<Samples> {
         let steps = upcoming(self.standing.last_start.as_ref(), self.pace, k);
         steps.iter().map(|samples| self.cut.dealt(samples, self.group.process())).collect()
