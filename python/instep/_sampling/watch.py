@@ -3,30 +3,23 @@
 import contextlib
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
-from typing import NamedTuple
 
 import numpy as np
 
 from .. import _native
 from .._arrays.tensors import Array
 from .._errors import MismatchError, Refused, UnsupportedType, UsageError
+from .._process.group import gather
 from .._state import released_reports
 from .._state.data_plan import Change, JobStage, Name, Plan
 from .._state.structure import Structure
 from . import refusals, released, rule
 from .board import Moment, Sampled, begin_job, made, sampled_as
-from .headers import CHANGE, HEADER, REACH, Header, Kind, headers_in, is_tie
-from .reads import Loop, Reads, with_successors
-from .refusals import HARM, SAME_EVERYWHERE, described, refuse
+from .headers import CHANGE, HEADER, REACH, Dispute, Header, Kind
+from .reads import Loop, Reads, schedule_of, with_successors
+from .refusals import HARM, described, refuse
+from .released import SamplersPlace
 from .schedules import Schedule, Statement, Turn
-
-
-class ReleasedPlace(NamedTuple):
-    """Where a set's sampler stood under an earlier release."""
-
-    own: int
-    end: int
-    """The position after the last that any sampler had had."""
 
 
 def plan_after(plan: Plan, tensors: Mapping[str, bytes]) -> Plan:
@@ -45,14 +38,14 @@ class DataWatch:
         self.board = begin_job()
         self.loads = 0
         """During a load and its replay, a loader's processes follow earlier plans."""
-        self.released_place: Callable[[Sampled], ReleasedPlace | None] = lambda _: None
+        self.released_place: Callable[[Sampled], SamplersPlace | None] = lambda _: None
         self.has_a_shuffle = self.has_new_shuffle = False
         """Whether an `instep.torch.Sampler` has this step, and whether one takes over in it."""
         self._structure: Structure
         self._followed: Plan | None = None
         self._known = Plan()
         """The job's plan, with the places that an earlier release has saved for the stated sets."""
-        self._released: dict[Name, ReleasedPlace] = {}
+        self._released: dict[Name, SamplersPlace] = {}
         self._looked_up: set[Schedule] = set()
         self._loop = self._last_loop = Loop()
         self._step: object = None
@@ -85,7 +78,7 @@ class DataWatch:
         self.loads += 1
         self.board.rows()["reach"] = 0
         self._released, self._looked_up, self._has_stepped_without_data = {}, set(), False
-        self._loop.was_at_jobs_positions = False
+        self._loop.at_jobs_positions = set()
 
     def _publish(self) -> None:
         plan = self._structure.data
@@ -118,6 +111,10 @@ class DataWatch:
         """For one that consists of several of the loop's."""
         if step is self._step:
             self.board.header["moment"] = Moment.IN_A_STEP
+
+    def check_may_shuffle(self, data: Schedule) -> None:
+        if len(data.spans) > 1 and not released.has_shuffled(self._structure.data, data):
+            refusals.shuffled_mix()
 
     def note_shuffle(self) -> None:
         self._reads.is_shuffled = True
@@ -199,8 +196,7 @@ class DataWatch:
         plan = self._structure.data
         if plan.stage or not statement.main or not (plan.orders.all or self._released):
             return []
-        samplers = {name: place.own + self._dealt - place.end for name, place in self._released.items()}
-        return list(filter(None, [released.stage_of(plan, statement, self._dealt, samplers)]))
+        return list(filter(None, [released.stage_of(plan, statement, self._dealt, self._released)]))
 
     def _attempt(self, end: int) -> rule.Attempt:
         turn = self._loop.statement and self._loop.statement.turn
@@ -213,47 +209,68 @@ class DataWatch:
             may_be_in_mid_pass=turn.is_first if turn else not self._has_stepped_without_data,
         )
 
-    def _default(self) -> Statement | None:
+    def _default(self, busy: int | None) -> Statement | None:
+        """`busy` is how many processes of a group have samples. Those tell the others."""
+        default = None
         if self._samples:
             earlier = self._last_loop.statement
             data = earlier.data_at(self._samples[-1]) if earlier and not earlier.turn else None
-            return earlier if data and self._reads.are_at_jobs_positions(data) else self._reads.default()
-        # A process can't take over another member's header, since the rest of its group has its own.
-        if _native.place_in_group()[1] == 1:
-            return None
-        stage, alone = self._known.stage, made().alone()
-        jobs = [it for it in alone if stage and (span := it.at(stage.since)) and span.is_the_jobs(stage)]
-        return Statement.of(jobs or alone) if len(jobs or alone) == 1 else None
+            default = earlier if data and self._reads.are_at_jobs_positions(data) else self._reads.default()
+        if busy and busy < _native.place_in_group()[1]:
+            rows = max(gather("the data of a loop", [each.row for each in default.main] if default else []), key=len)
+            default = default or (Statement.of(list(map(schedule_of, rows))) if rows else None)
+        return default
 
-    def _settle(self, end: int) -> tuple[Statement | None, bool]:
+    def _stated(self, end: int, *, has_samples: bool) -> Statement | None:
+        """What the loop has stated for this step, if anything. `has_samples` is about the whole worker."""
+        loop, stage = self._loop, self._known.stage
+        if loop.statement and loop.is_default:
+            loop.statement = with_successors(loop.statement, min([self._dealt, *self._samples]), end)
+        if loop.statement or has_samples or not stage:
+            return loop.statement
+        # A worker without samples has read nothing, but may be the only one with the next weights.
+        jobs = [it for it in made().alone() if (span := it.at(stage.since)) and span.is_the_jobs(stage)]
+        return with_successors(Statement.of(jobs), self._dealt, end) if len(jobs) == 1 else None
+
+    def _has_samples(self, job: _native.Job) -> bool:
+        return bool(self._samples or job.busy_processes())
+
+    def _settle(self, job: _native.Job, end: int) -> tuple[Statement | None, bool]:
         """The step's statement, and whether its reads are at the job's positions. `None` leaves the plan as it is."""
         loop = self._loop
-        if loop.statement is None and (default := self._default()):
+        if loop.statement is None and (default := self._default(job.busy_processes())):
             loop.statement = default
             self._prepare(default)
+        elif loop.statement and loop.is_default and self._samples and not loop.statement.data_at(self._samples[0]):
+            # A lost worker has owed positions from before the data that the loop has begun with.
+            earlier = self._reads.default() or Statement()
+            loop.statement = replace(loop.statement, main=Statement.of([*loop.statement.main, *earlier.main]).main)
         self._last_loop = loop
-        if loop.statement is None:
+        if (statement := self._stated(end, has_samples=self._has_samples(job))) is None:
             # A loop that reads by position may skip a step. Any other that reads nothing has other data.
             has_other_data = self.has_a_shuffle or made().has_a_sampler or not made().all
-            return Statement() if self._samples and has_other_data else None, False
-        if loop.is_default:
-            loop.statement = with_successors(loop.statement, self._dealt, end)
-        statement, reads = loop.statement, self._reads
+            return Statement() if has_other_data and self._has_samples(job) else None, False
+        reads = self._reads
         data = statement.data_at(self._samples[-1]) if self._samples else None
         if statement.is_by_hand or not self._samples:
             return statement, False
-        is_there = data is not None and (
-            statement.turn is not None or reads.are_at_jobs_positions(data, as_before=loop.was_at_jobs_positions)
-        )
+        before = loop.at_jobs_positions
+        mixes = [each for each in statement.beside if len(each.spans) > 1]
+        loop.at_jobs_positions = {
+            each.row
+            for each in filter(None, [data, *mixes])
+            if (each is data and statement.turn) or reads.are_at_jobs_positions(each, as_before=each.row in before)
+        }
+        is_there = data is not None and data.row in loop.at_jobs_positions
         if loop.named is None:
             reads.check_are_stated(statement)
         elif loop.named and not is_there:
             reads.check_is_true(statement)
-        if data and not is_there and reads.has_read(data) and len(data.spans) > 1:
-            refusals.shuffled_mix()
-        if data and not is_there and not reads.has_read(data) and loop.is_default and loop.was_at_jobs_positions:
+        for each in filter(None, [data, *mixes]):
+            if each.row not in loop.at_jobs_positions and reads.has_read(each):
+                self.check_may_shuffle(each)
+        if data and not is_there and not reads.has_read(data) and loop.is_default and data.row in before:
             reads.check_none_is_ahead(data, loop)
-        loop.was_at_jobs_positions = is_there
         return statement, is_there
 
     def _change(self, statement: Statement | None, attempt: rule.Attempt) -> tuple[Header, bytes]:
@@ -281,7 +298,7 @@ class DataWatch:
         if not (len(self.board.rows()) or self._known.stage or self._borrowed):
             return
         end = job.fresh_positions()[1]
-        statement, is_there = self._settle(end)
+        statement, is_there = self._settle(job, end)
         attempt = replace(self._attempt(end), is_at_jobs_positions=is_there)
         self._own, change = self._change(statement, attempt)
         if change:
@@ -290,7 +307,7 @@ class DataWatch:
                 job.membership(ticket)
             if (end := job.fresh_positions()[1]) != attempt.end:
                 self._own, change = self._change(statement, replace(attempt, end=end))
-        borrowed = self._borrowed if statement is None or not self._samples else None
+        borrowed = self._borrowed if statement is None or not self._has_samples(job) else None
         header = borrowed or self._own
         if not (header.length or self._known.stage):
             return
@@ -321,39 +338,19 @@ class DataWatch:
         if self._is_judged or not (isinstance(refusal, MismatchError) and refusal.tensor == HEADER):
             return False
         self._is_judged = True
-        statement, end = self._loop.statement, job.fresh_positions()[1]
-        if statement and self._loop.is_default:
-            statement = with_successors(statement, self._dealt, end)
+        end, has_samples = job.fresh_positions()[1], self._has_samples(job)
+        statement = self._stated(end, has_samples=has_samples)
         # It may have been late for the attempt, or have carried its header from one with another end.
         own = self._change(statement, self._attempt(end))[0] if statement else self._own
-        headers = headers_in(refusal)
-        leading = max(headers, key=lambda each: (each.kind == Kind.NAMED_POSITION, each.kind != Kind.NO_CHANGE))
-        if not (self._samples and statement) and own.kind == Kind.NO_CHANGE:
-            borrows = leading not in (self._borrowed, own) and _native.place_in_group()[1] == 1
-            self._borrowed = leading if borrows else None
+        dispute = Dispute(refusal)
+        if not (has_samples and statement) and own.kind == Kind.NO_CHANGE:
+            self._borrowed = None if dispute.leading in (self._borrowed, own) else dispute.leading
             return not refusal.raised_on_all
-        if leading.kind == Kind.NAMED_POSITION and own.kind != Kind.NAMED_POSITION:
-            refuse(
-                f"other members have new weights or data for the positions from {self._dealt} to {end - 1}, and this "
-                f"worker lacks them, {HARM}\nhint: start this host with the program that the others have. Make a set "
-                "with begins_at before the step that reaches it"
-            )
+        if dispute.is_stale(own):
+            refusals.stale(self._dealt, end)
         if not is_named:
             return True
-        others = {each.kind for each in headers if each != own}
-        wins = own.kind == Kind.NAMED_POSITION and own.kind not in others
-        stays = own.kind == Kind.NO_CHANGE and is_tie(refusal)
-        # Members without samples may be what the others consist of.
-        may_win = own.kind > Kind.BATCH_SIZES and others == {Kind.NO_CHANGE} and not self._has_retried
-        if not refusal.raised_on_all and (wins or stays or may_win or own != self._own):
+        if not refusal.raised_on_all and (own != self._own or dispute.may_stay(own, has_retried=self._has_retried)):
             self._has_retried = True
             return True
-        if Kind.OTHER_DATA > max(own.kind, *others):
-            refuse(
-                f"the members give their data set different batch sizes for its next pass, {HARM}\n{SAME_EVERYWHERE}"
-            )
-        data = statement and statement.data_at(end)
-        refuse(
-            f"this worker reads {described(data) if data else 'no instep.data'}, and another reads the data set or mix "
-            f"of another program, or other batch sizes, {HARM}\n{SAME_EVERYWHERE}. Sort any list of files\n{refusal}"
-        )
+        refusals.members_differ(statement.data_at(end) if statement else None, refusal, in_sizes=dispute.is_about_sizes)
