@@ -111,3 +111,34 @@ def test_lightning_clips_to_the_same_bits_after_a_look_at_the_gradient(cluster):
     torch.testing.assert_close(*(each.lightning_module.state_dict() for each in (plain, observed)), rtol=0, atol=0)
     assert observed.strategy.job.grad_norm == pytest.approx(observed.callback_metrics["norm"].item())
     assert observed.strategy.job.grad_norm > 0.1
+
+
+class LowersTheLimit(Line):
+    def on_train_epoch_start(self):
+        self.trainer.gradient_clip_val = 0.5**self.current_epoch
+
+
+class ClipsInAHook(Line):
+    def configure_optimizers(self):
+        def clip(*_):
+            torch.nn.utils.clip_grad_norm_(self.parameters(), 0.5**self.current_epoch)
+
+        optimizer = super().configure_optimizers()
+        optimizer.register_step_pre_hook(clip)
+        return optimizer
+
+
+def test_a_change_of_lightnings_clipping_is_refused_and_the_hint_gives_the_stock_weights(cluster):
+    with pytest.raises(instep.UsageError, match=r"(?s)changing gradient_clip_val.*register_step_pre_hook"):
+        run_here(cluster, lambda: fit(LowersTheLimit(), gradient_clip_val=1), folder="refused")
+    trainers = run_here(cluster, lambda: fit(ClipsInAHook())), fit(LowersTheLimit(), is_stock=True)
+    torch.testing.assert_close(*(each.lightning_module.state_dict() for each in trainers))
+
+
+def test_so_is_a_change_of_the_trainers(cluster):
+    class Lower(transformers.TrainerCallback):
+        def on_step_end(self, args, *_, **__):
+            args.max_grad_norm /= 2
+
+    with pytest.raises(instep.UsageError, match="changing max_grad_norm"):
+        run_here(cluster, lambda: train(OwnMean, instep.transformers.Trainer, 2, 1, callbacks=[Lower]), env=ALONE)
