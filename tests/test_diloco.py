@@ -165,6 +165,26 @@ def test_a_loop_that_still_steps_by_itself_is_refused(cluster, part):
     optimizer.step()
 
 
+def test_a_worker_that_would_shift_the_schedule_is_refused_until_it_has_the_jobs_start_step(cluster):
+    def run(until, start_step):
+        model = make_model()
+        optimizer = torch.optim.SGD(model.parameters(), 0.1)
+        options = {"scheduler": torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.9), "start_step": start_step}
+        options |= {"local_steps": 4, "outer_optimizer": outer_optimizer}
+        with instep.torch.join(model, optimizer, global_batch=2, **options) as job:
+            for step in job.steps(until):
+                rates[step.number] = optimizer.param_groups[0]["lr"]
+                loss(model, step.samples).backward()
+                step.advance()
+
+    rates = {}
+    run_here(cluster, run, {"until": 12, "start_step": 2})
+    with pytest.raises(instep.StateMismatch, match="8 local steps ahead of the job's"):
+        run_here(cluster, run, {"until": 16, "start_step": 0})
+    run_here(cluster, run, {"until": 16, "start_step": 2})
+    assert rates == pytest.approx({number: 0.1 * 0.9 ** (number - 9) for number in range(9, 17)})
+
+
 def test_a_schedule_from_a_checkpoint_goes_on_from_there(cluster):
     def run(until):
         model = make_model()

@@ -140,6 +140,25 @@ def test_narrow_floats_are_rounded_once(cluster):
     assert [event.value for event in cluster.events("sum")] == [2050] * 4
 
 
+def evaluate_with_a_collective_and_no_adapter():
+    def count(items):
+        total = torch.tensor([len(items)])
+        torch.distributed.all_reduce(total)
+        return {"items": total}
+
+    torch.distributed.init_process_group("gloo")
+    with instep.join({}, id, batch=2) as job:
+        for step in job.steps(1):
+            step.commit()
+        log("sum", value=job.evaluate(count, 8)["items"])
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/plain-join-counts-a-groups-items-twice.md")
+def test_a_collective_in_an_evaluation_counts_no_item_twice_without_the_adapter(cluster):
+    cluster.host(evaluate_with_a_collective_and_no_adapter, processes=2).wait()
+    assert {event.value for event in cluster.events("sum")} <= {8}
+
+
 def wrap_in_ddp():
     model = begin(is_sharded=False)
     plain, wrapper = copy.deepcopy(model), nn.parallel.DistributedDataParallel(model)

@@ -2,6 +2,7 @@
 
 import fnmatch
 import glob
+import io
 import itertools
 import os
 import re
@@ -122,6 +123,25 @@ def read(file: Found, start: int, end: int) -> bytes:
     ((data, version),) = _read(file.bucket, [(str(file.path), start, end)])
     check_is_unchanged(file, file.version, version)
     return data
+
+
+class Reopened(io.RawIOBase):
+    """One version of a file on a disk, for a library to read. It is open only during a read."""
+
+    def __init__(self, path: Path, version: Version) -> None:
+        self._file, self._place = Found(PurePosixPath(path), "", version[0], version=version), 0
+
+    def readable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._place = offset + (0, self._place, self._file.size)[whence]
+        return self._place
+
+    def read(self, size: int = -1) -> bytes:
+        data = read(self._file, self._place, self._file.size if size < 0 else self._place + size)
+        self._place += len(data)
+        return data
 
 
 def _read(bucket: str, ranges: list[tuple[str, int, int]]) -> list[tuple[bytes, Version]]:

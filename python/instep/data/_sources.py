@@ -8,7 +8,7 @@ from typing import Any
 
 from .._errors import UsageError
 from ._content import content_of, digest_of_row_groups, digests_of_rows
-from ._files import File, Version, check_is_unchanged, version_of
+from ._files import File, Reopened, Version, version_of
 from ._shards import Shards
 
 _LEAST_BLOCK, _MOST_BLOCKS = 64, 1 << 16
@@ -38,23 +38,16 @@ def from_parquet(files: File | Iterable[File], *, columns: Sequence[str] | None 
 def _read_parquet(
     groups: list[tuple[Path, int]], versions: dict[Path, Version], columns: Sequence[str] | None, shard: int, start: int
 ) -> Iterator[Any]:
+    """A worker has a reader for each of its micro-batches, so none may hold a whole row group, or an open file."""
     from pyarrow import parquet
 
     path, group = groups[shard]
-    with path.open("rb") as file:
-        # A worker has a reader for each of its micro-batches, so none may hold a whole row group.
-        try:
-            reader = parquet.ParquetFile(file, buffer_size=_BUFFER_BYTES, pre_buffer=False)
-            sizes = reader.metadata.row_group(group)
-            rows = min(max(_BUFFER_BYTES * sizes.num_rows // (sizes.total_byte_size or 1), 1), _LEAST_BLOCK)
-            for batch in reader.iter_batches(rows, [group], columns, use_threads=False):
-                if start < len(batch):
-                    check_is_unchanged(path, versions[path], version_of(file))
-                    yield from batch.slice(start).to_pylist()
-                start = max(start - len(batch), 0)
-        except (OSError, ValueError):
-            check_is_unchanged(path, versions[path], version_of(file))
-            raise
+    reader = parquet.ParquetFile(Reopened(path, versions[path]), buffer_size=_BUFFER_BYTES, pre_buffer=False)
+    sizes = reader.metadata.row_group(group)
+    rows = min(max(_BUFFER_BYTES * sizes.num_rows // (sizes.total_byte_size or 1), 1), _LEAST_BLOCK)
+    for batch in reader.iter_batches(rows, [group], columns, use_threads=False):
+        yield from batch.slice(start).to_pylist() if start < len(batch) else ()
+        start = max(start - len(batch), 0)
 
 
 def from_huggingface(

@@ -219,7 +219,7 @@ class LocalJob:
 
     def _offer(self, outer: Step, planned: _Planned) -> Iterator[LocalStep]:
         (number, samples), began, local = planned, time.monotonic(), self._local
-        scheduled = self._schedule_origin() + number - 1 - local.schedule.count_at_join
+        scheduled = number - 1 - self._start_step * self.local_steps + self._missed_schedule_steps()
         local.begin_step(outer, number, len(samples), scheduled=scheduled)
         outer._step._data.resume_step(outer._step)
         step = self._offered = LocalStep(self, outer, number, samples, is_last=not self._ahead)
@@ -238,10 +238,24 @@ class LocalJob:
         if self._ahead:
             self.excuse(max(_PATIENCE[0] * (time.monotonic() - began), _PATIENCE[1]))
 
-    def _schedule_origin(self) -> int:
-        """The job's, since one that exists ignores `start_step`."""
-        jobs = self._outer._training.schedule_origin
-        return self._local.schedule.count_at_join - self._start_step * self.local_steps if jobs is None else jobs
+    def _missed_schedule_steps(self) -> int:
+        """A checkpoint that was saved after a local step has the schedulers of that step, and so lacks one."""
+        own, jobs = self._own_schedule_origin(), self._outer._training.schedule_origin
+        missed = 0 if own is None or jobs is None else jobs - own
+        if missed not in (0, 1):
+            # The program may have forgotten `start_step`, or may have shifted its schedule to match.
+            note_wrong_arguments()
+            raise StateMismatch(
+                f"this worker's schedule is {abs(missed)} local steps {'behind' if missed > 0 else 'ahead of'} the "
+                f"job's, since it stands at {self._local.schedule.count_at_join} with start_step={self._start_step}\n"
+                "hint: give join() the schedulers and the start_step with which the job began"
+            )
+        return missed
+
+    def _own_schedule_origin(self) -> int | None:
+        """The schedulers' count before local step 1, by this program."""
+        count = self._local.schedule.count_at_join
+        return None if count is None else count - self._start_step * self.local_steps
 
     def _check_local_steps(self) -> None:
         if (jobs := self._outer._training.local_steps) not in (None, self.local_steps):
@@ -257,8 +271,10 @@ class LocalJob:
         outer._sampler = self._sampler
         self._sums.submit(outer)
         outer.submit(LOCAL_STEPS, np.array([self.local_steps], np.int64), "max")
-        outer.submit(SCHEDULE_ORIGIN, np.array([self._schedule_origin()], np.int64), "max")
-        outer.submit(INNER_SETTINGS, statement((self._schedule_origin(), self._local.schedule.settings)), "max")
+        if (origin := self._own_schedule_origin()) is not None:
+            origin += self._missed_schedule_steps()
+            outer.submit(SCHEDULE_ORIGIN, np.array([origin], np.int64), "max")
+        outer.submit(INNER_SETTINGS, statement((origin, self._local.schedule.settings)), "max")
         # The local steps have unscaled their gradients, so the movement is not scaled.
         self._outer._gradients.scaling.begin_step(outer.number)
         self._local.hand_over(outer)

@@ -15,11 +15,11 @@ from .._program.optimizers import parameters_of
 from .._program.schedulers import is_scheduler, step_scheduler
 from .._program.trees import by_name
 from .._state.extras import Extra
-from .._state.settings import Settings
+from .._state.settings import Setting, Settings, scheduled_keys
 
 _ABSENT = object()
-_KERNELS = "foreach", "fused", "capturable"
-"""No local step is replayed, so each machine may have its own."""
+_OWN = "foreach", "fused", "capturable", "differentiable"
+"""No local step is replayed, so each machine may have its own kernels. Loading an optimizer adds the last."""
 
 
 class LocalSchedule:
@@ -40,11 +40,12 @@ class LocalSchedule:
         self._first_tensors = [(it, it.clone()) for it in arrays if isinstance(it, torch.Tensor)]
         self._steps = 0
         self._counts = self._read_counts()
-        self.count_at_join = next((count for count in self._counts if isinstance(count, int)), 0)
+        counts = (getattr(scheduler, "last_epoch", None) for scheduler in owners.values())
+        self.count_at_join = next((count for count in counts if isinstance(count, int)), None)
+        """`None` if no scheduler says."""
         subjects = by_name("optimizer", list(optimizers)) | owners
         places = Settings(subjects, len(schedulers), local, may_steps_change_groups=True).places
-        chosen = {name: it for name, it in places.items() if it.is_constructors() and it.key not in _KERNELS}
-        self.settings = sorted((name, it.text()) for name, it in chosen.items())
+        self.settings = sorted((name, it.text()) for name, it in places.items() if _is_shared(it))
         """What the program has given the constructors, which all members must share."""
 
     def jobs_extras(self) -> Mapping[str, Extra]:
@@ -85,6 +86,12 @@ class LocalSchedule:
             if value is _ABSENT:
                 del self._tables[index][key]
         self._steps = 0
+
+
+def _is_shared(setting: Setting) -> bool:
+    """A group's rate may be one that a loop has set, and that came with a checkpoint."""
+    is_chosen = setting.is_option() and setting.key not in ("lr", *scheduled_keys(setting.holder))
+    return (setting.is_constructors() or is_chosen) and setting.key not in _OWN
 
 
 def _with_inner(schedulers: Sequence[Any], optimizers: Sequence[Any], seen: set[int]) -> Iterator[Any]:
