@@ -11,11 +11,17 @@ import torch
 from torch.utils.data import ConcatDataset, DataLoader
 
 import instep.torch
-from harness import first_to, log
+from harness import await_flag, first_to, log
 from in_process import Killed, run_here
 from instep.data import Shards, mix
 
 SIZE = 28
+
+
+@pytest.fixture(autouse=True)
+def forget_the_last_job():
+    """A process keeps the plan of a job that it has left, and that decides what its data sets give."""
+    instep._sampling.board.begin_job()
 
 
 def numbers(number, batch=4, **options):
@@ -394,3 +400,40 @@ def test_a_mix_that_follows_another_sampler_begins_a_pass_of_each_set():
         loader = DataLoader(data, batch_sampler=data.sampler(job), collate_fn=list)
         items = [item for step, batch in loader.batch_sampler.steps(loader, 17) if step.commit() for item in batch]
     assert_whole_passes(items, 0, 1)
+
+
+def test_sets_of_a_mix_that_share_an_order_cannot_begin_a_pass_with_different_sizes(cluster):
+    def program(batch):
+        data = mix([numbers(0), numbers(1, batch, seed=0)], {0: [1, 0], 10: [1, 1]})
+        with instep.join({}, id, global_batch=4) as job:
+            by_index(job, data, 30)
+
+    with pytest.raises(instep.StateMismatch, match="give them the same"):
+        run(cluster, program, batch=8)
+    run(cluster, program, batch=4)
+    assert_whole_passes(trained(cluster).values(), 0, 1)
+
+
+def with_a_pause(is_new):
+    data = mixed(66) if is_new else numbers(0)
+    with instep.join({}, id, global_batch=4) as job:
+        by_index(job, data, 13)
+        log("waiting")
+        job.excuse(120)
+        await_flag("go on")
+        job.excuse(0)
+        by_index(job, data, 20)
+
+
+def test_a_version_on_trial_cannot_end_the_others_with_its_weights(cluster):
+    cluster.coordinator(store=cluster.store(), patience=600)
+    old = cluster.host(with_a_pause, args={"is_new": False}, program_version="old")
+    cluster.wait_events("waiting")
+    # So the new version takes part before its weights begin, and too briefly to be proved.
+    cluster.operate("resize", "--min-workers", 2)
+    new = cluster.host(with_a_pause, args={"is_new": True}, program_version="new")
+    cluster.flag("go on")
+    assert new.wait(120) == 1 and "StateMismatch" in new.output() and cluster.events("items", host=new.name)
+    cluster.operate("resize", "--min-workers", 1)
+    cluster.finish(old)
+    assert list(trained(cluster).values()) == list(map(numbers(0).__getitem__, range(80)))
