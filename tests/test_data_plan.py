@@ -437,3 +437,21 @@ def test_a_version_on_trial_cannot_end_the_others_with_its_weights(cluster):
     cluster.operate("resize", "--min-workers", 1)
     cluster.finish(old)
     assert list(trained(cluster).values()) == list(map(numbers(0).__getitem__, range(80)))
+
+
+def test_a_loop_on_its_own_arrays_says_that_its_held_out_set_is_not_the_jobs(cluster):
+    def program(until, seed, states):
+        held_out = numbers(0, seed=seed)
+        with instep.join({}, id, global_batch=4) as job:
+            for step in job.steps(until):
+                if states:
+                    step.use()
+                if step.number % 3 == 0:
+                    list(held_out)
+                take(step, step.samples)
+
+    with pytest.raises(instep.UsageError, match=re.escape("call step.use() if that leaves none")):
+        run(cluster, program, until=4, seed=0, states=False)
+    for until in 5, 9:
+        run(cluster, program, until=until, seed=until, states=True)
+    assert list(trained(cluster)) == list(range(36))

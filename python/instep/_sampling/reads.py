@@ -18,6 +18,8 @@ class Loop:
     """The arguments of `step.use`. Whatever else the steps read is only evaluated."""
     at_jobs_positions: set[Source] = field(default_factory=set)
     """The rows of the data that its last step has read there."""
+    has_read_nothing: bool = False
+    """Whether it has had samples, and no statement. Only the job's own data can then become its default."""
     first_clock: int = 0
     """The board's in the loop's first attempt."""
 
@@ -75,6 +77,12 @@ class Reads:
         for data, is_new in self._all():
             is_stated = any(data.row == each.row for each in (*statement.main, *statement.beside))
             if not (is_stated or (is_new and self._has_its_samples(statement))):
+                refusals.not_stated(data)
+
+    def check_are_its_own(self) -> None:
+        """For a loop that trains on no `instep.data`. A step may read those that it makes."""
+        for data, is_new in self._all():
+            if not is_new:
                 refusals.not_stated(data)
 
     def _has_its_samples(self, statement: Statement) -> bool:

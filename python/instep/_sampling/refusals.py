@@ -118,7 +118,8 @@ def not_stated(data: Schedule | None) -> NoReturn:
         "not said whether the job trains on it\n"
         "hint: begin each step with step.use(data), for the data set or mix that has the job's positions. Name any "
         "others that the loop trains on too, as in step.use(first, second), alike on every worker. Leave out those "
-        "that are only evaluated. Under a trainer, keep the data sets as attributes of the one that it is given",
+        "that are only evaluated, and call step.use() if that leaves none. Under a trainer, "
+        "keep the data sets as attributes of the one that it is given",
         UsageError,
     )
 

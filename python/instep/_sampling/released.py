@@ -31,6 +31,8 @@ def stage_of(plan: Plan, statement: Statement, dealt: int, samplers: Mapping[Nam
     orders = [order for order in plan.orders.all if not order.is_of_a_mix]
     in_use = [order.identity for order in orders if order.is_in_use]
     unmade = [identity for identity in in_use if all(row.identity != identity for row in made().all)]
+    if own and not (unmade or has_followed) and _has_waited(plan, statement.data_at(last)):
+        return _as_the_job_has_it(own, last)
     if name and place and (name.identity in in_use or not in_use):
         return JobStage(name.identity, dealt, last, (Part(name, 1, place.own + dealt - place.end),))
     if own and name and own.key == name.identity and own.key in plan.orders.by_identity:
@@ -57,6 +59,17 @@ def _of_a_mix(plan: Plan, statement: Statement, dealt: int) -> JobStage | None:
             return _as_the_job_has_it(span, last)
     lacking = dealing - {span.digest for span in mixes}
     return JobStage(min(lacking), last, last, ()) if lacking else None
+
+
+def _has_waited(plan: Plan, data: Schedule | None) -> bool:
+    """Whether it is a mix whose turn has ended before the upgrade, and the program has all stages that the job had."""
+    if data is None or data.spans[0].digest not in plan.orders.by_identity:
+        return False
+    stages = [order for order in plan.orders.all if order.is_of_a_mix and order.passes]
+    mixes = [each for each in made().all.values() if each.is_mix]
+    return all(
+        any((span := it.at(each.passes - 1)) and span.digest == each.identity for it in mixes) for each in stages
+    )
 
 
 def has_shuffled(plan: Plan, mix: Schedule) -> bool:

@@ -95,6 +95,8 @@ def _has_made(key: int, position: int) -> bool:
 def _entering(plan: Plan, span: Span, statement: Statement, attempt: Attempt, *, takes_over: bool) -> JobStage:
     since = max(span.start, attempt.dealt)
     known, at_since, at_start = plan.places_at(since), span.places_at(since), span.places_at(span.start)
+    # A mix that 0.3.0 has read goes on at the positions that its weights give.
+    is_released = span.digest in plan.orders.by_identity
     parts = []
     for (name, source), weight, drawn in zip(span.sources.items(), span.weights, span.drawn, strict=True):
         if not (weight or drawn):
@@ -108,7 +110,7 @@ def _entering(plan: Plan, span: Span, statement: Statement, attempt: Attempt, *,
             own = _first_of_sampler(source, statement.turn, attempt)
         elif weight and name in known and attempt.is_at_jobs_positions:
             refusals.place_is_unknown(source, attempt.dealt)
-        elif takes_over and (plan.stage or not attempt.may_be_in_mid_pass):
+        elif takes_over and not is_released and (plan.stage or not attempt.may_be_in_mid_pass):
             own += -own % source.size
         parts.append(Part(name, weight, own - at_since[name] + at_start[name]))
     return JobStage(span.key, span.start, since, tuple(parts))

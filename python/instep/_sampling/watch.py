@@ -216,6 +216,9 @@ class DataWatch:
             earlier = self._last_loop.statement
             data = earlier.data_at(self._samples[-1]) if earlier and not earlier.turn else None
             default = earlier if data and self._reads.are_at_jobs_positions(data) else self._reads.default()
+            if default and self._loop.has_read_nothing and not self._is_the_jobs(default.main[-1]):
+                self._reads.check_are_its_own()
+                default = None
         if busy and busy < _native.place_in_group()[1]:
             rows = max(gather("the data of a loop", [each.row for each in default.main] if default else []), key=len)
             default = default or (Statement.of(list(map(schedule_of, rows))) if rows else None)
@@ -229,8 +232,14 @@ class DataWatch:
         if loop.statement or has_samples or not stage:
             return loop.statement
         # A worker without samples has read nothing, but may be the only one with the next weights.
-        jobs = [it for it in made().alone() if (span := it.at(stage.since)) and span.is_the_jobs(stage)]
+        jobs = list(filter(self._is_the_jobs, made().alone()))
         return with_successors(Statement.of(jobs), self._dealt, end) if len(jobs) == 1 else None
+
+    def _is_the_jobs(self, data: Schedule) -> bool:
+        if stage := self._known.stage:
+            return (span := data.at(stage.since)) is not None and span.is_the_jobs(stage)
+        is_known = any(name.identity in self._known.orders.by_identity for name in data.sources)
+        return is_known and self._reads.are_at_jobs_positions(data)
 
     def _has_samples(self, job: _native.Job) -> bool:
         return bool(self._samples or job.busy_processes())
@@ -247,6 +256,7 @@ class DataWatch:
             loop.statement = replace(loop.statement, main=Statement.of([*loop.statement.main, *earlier.main]).main)
         self._last_loop = loop
         if (statement := self._stated(end, has_samples=self._has_samples(job))) is None:
+            loop.has_read_nothing |= self._has_samples(job)
             # A loop that reads by position may skip a step. Any other that reads nothing has other data.
             has_other_data = self.has_a_shuffle or made().has_a_sampler or not made().all
             return Statement() if has_other_data and self._has_samples(job) else None, False
