@@ -95,6 +95,14 @@ def place_is_unknown(source: Source, position: int) -> NoReturn:
     )
 
 
+def early_in_a_mix(source: Source, position: int) -> NoReturn:
+    refuse(
+        f"the mix gives {described(source)} a weight at position {position}, before it begins\n"
+        f"hint: give it a weight of 0 until position {source.begins_at}",
+        UsageError,
+    )
+
+
 def stale(dealt: int, end: int) -> NoReturn:
     refuse(
         f"other members have new weights or data for the positions from {dealt} to {end - 1}, and this worker lacks "

@@ -33,7 +33,7 @@ def stage_of(plan: Plan, statement: Statement, dealt: int, samplers: Mapping[Nam
     unmade = [identity for identity in in_use if all(row.identity != identity for row in made().all)]
     if own and not (unmade or has_followed) and _has_waited(plan, statement.data_at(last)):
         return _as_the_job_has_it(own, last)
-    if name and place and (name.identity in in_use or not in_use):
+    if name and place and (name.identity in in_use or not unmade):
         return JobStage(name.identity, dealt, last, (Part(name, 1, place.own + dealt - place.end),))
     if own and name and own.key == name.identity and own.key in plan.orders.by_identity:
         further = {each.identity for data in statement.beside for each in data.sources}

@@ -108,6 +108,8 @@ def _entering(plan: Plan, span: Span, statement: Statement, attempt: Attempt, *,
             own = jobs
         elif statement.turn and not span.digest:
             own = _first_of_sampler(source, statement.turn, attempt)
+        elif weight and source.begins_at > since:
+            refusals.early_in_a_mix(source, since)
         elif weight and name in known and attempt.is_at_jobs_positions:
             refusals.place_is_unknown(source, attempt.dealt)
         elif takes_over and not is_released and (plan.stage or not attempt.may_be_in_mid_pass):

@@ -27,6 +27,7 @@ class _DataSampler(Sampler):
         self._order: tuple[Plan | None, int] = None, 0
         made().note_sampler(data)
         self._join(job, Claim(OF_INSTEP_DATA, begins_at, missed, _REMEDY, data), lowest_index=data.begins_at or 0)
+        self._claim.entries = [each._entry for each in sets]
 
     def _state_data(self, step: Step | None) -> None:
         self._data.take_turn(self._schedule, self._job._training.sampling.turn_of(self._claim))

@@ -3,6 +3,7 @@
 from typing import Literal
 
 from ..._errors import UsageError, whole_number
+from ..._sampling.board import Entry
 from ..._sampling.schedules import Schedule
 from .turns import EpochOrder, SamplerArguments, Stated
 
@@ -24,6 +25,8 @@ class Claim:
     ) -> None:
         self.arguments = arguments
         self.data = data
+        self.entries: list[Entry] = []
+        """Those of its sets, which a program may drop before they are compared with the job's samplers."""
         self.has_beginning = begins_at is not None
         self.stated: Stated | None = None
         self.order: EpochOrder | None = None
