@@ -95,6 +95,14 @@ def place_is_unknown(source: Source, position: int) -> NoReturn:
     )
 
 
+def early_in_a_mix(source: Source, position: int) -> NoReturn:
+    refuse(
+        f"the mix gives {described(source)} a weight at position {position}, before it begins\n"
+        f"hint: give it a weight of 0 until position {source.begins_at}",
+        UsageError,
+    )
+
+
 def stale(dealt: int, end: int) -> NoReturn:
     refuse(
         f"other members have new weights or data for the positions from {dealt} to {end - 1}, and this worker lacks "
@@ -118,7 +126,8 @@ def not_stated(data: Schedule | None) -> NoReturn:
         "not said whether the job trains on it\n"
         "hint: begin each step with step.use(data), for the data set or mix that has the job's positions. Name any "
         "others that the loop trains on too, as in step.use(first, second), alike on every worker. Leave out those "
-        "that are only evaluated. Under a trainer, keep the data sets as attributes of the one that it is given",
+        "that are only evaluated, and call step.use() if that leaves none. Under a trainer, "
+        "keep the data sets as attributes of the one that it is given",
         UsageError,
     )
 
