@@ -23,7 +23,7 @@ A job without a proved version, such as a new one or one that 0.3.0 saved, prove
 | The others vote at once | A pause of the old hosts hands the job to a version that drifts. |
 | The others never vote | A job whose old hosts are preempted would wait for ever, and so would one that is resumed with a new version. |
 | Wait 35 s in every case | It was built. The simulator's job must resume within 20 s of a silent loss, and 4 of 1,500 steered runs did not. |
-| Wait 35 s for a host that is heard, and 15 s for one that is silent or gone (chosen) | An entry then ends the old version's standing. |
+| Wait 35 s for a host that is heard, and 15 s for one that is silent or gone (chosen) | An entry then ends the old version's standing. The 15 s count from when the host was last heard, and a new leader that has never heard one waits for 5 s. Added to a long takeover, the full wait failed 9 of 30,000 runs. |
 
 After that entry, a version that has drifted in the meantime takes the job over. Nobody is left who could tell.
 

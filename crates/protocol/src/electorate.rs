@@ -10,7 +10,7 @@
 //! | a fault that has no author, such as an overflow | The [suspects](Electorate::suspects) are named first. |
 //! | an error for every worker | It must come from [every proved version](Electorate::binds_all) among the members. |
 //! | an evaluation | A voter gets sums of voters only. |
-//! | anything, while no member votes | It waits: see `coordinator/membership/vacancy.rs`. |
+//! | a step or the end of the job, while no member votes | It waits: see `coordinator/membership/vacancy.rs`. |
 //!
 //! Reports of silence and of broken links come from agents, and not from programs, so every host has a vote on those.
 

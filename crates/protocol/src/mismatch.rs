@@ -171,8 +171,9 @@ impl<'a> Case<'a> {
 
     fn weight(&self, ranks: &[Rank]) -> Weight {
         let veterans = ranks.iter().filter(|rank| self.seniority.is_veteran[rank.0 as usize]).count();
-        let voters =
-            || ranks.iter().map(|rank| self.members[rank.0 as usize]).filter(|it| self.electorate.has_vote(*it));
+        // While no member votes, a mismatch can cost only non-voters, so they decide it.
+        let counts = |worker: &WorkerId| self.electorate.has_vote(*worker) || self.electorate.is_vacant();
+        let voters = || ranks.iter().map(|rank| self.members[rank.0 as usize]).filter(counts);
         let hosts = || BTreeSet::from_iter(voters().map(|worker| worker.host)).len();
         Weight { hosts: if self.seniority.is_challenged { hosts() } else { 0 }, veterans, voters: voters().count() }
     }

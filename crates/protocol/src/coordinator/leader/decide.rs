@@ -56,7 +56,7 @@ impl Leader {
         if let Some(body) = self.changed_state.decide(cx, tick) {
             return Some(body);
         }
-        if is_in_question || Electorate::of(&cx.job).is_vacant() {
+        if is_in_question {
             self.snapshots.take_finding();
         } else if let Some(body) = self.conclude_attempt(cx) {
             return Some(body);
@@ -138,6 +138,9 @@ impl Leader {
             return Some(self.pronounce(cx, mismatch));
         }
         let finding = self.snapshots.take_finding();
+        if Electorate::of(&cx.job).is_vacant() {
+            return None;
+        }
         if let Some(body) = finding.and_then(|finding| heal_after_snapshot(cx, &finding, &mut self.result_hashes)) {
             return Some(body);
         }
