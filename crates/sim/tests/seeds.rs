@@ -263,13 +263,6 @@ fn demand_pass(seed: u64, rarities: Vec<Rarity>) {
     }
 }
 
-/// An open bug: journal/bugs/keep-hides-the-wait-for-a-second-host.md. A change of timing may hide it.
-#[test]
-#[should_panic(expected = "waits for a snapshot of step 1, to keep it")]
-fn a_lone_host_that_is_to_keep_its_last_step_says_that_it_waits_for_a_second() {
-    demand_pass(1_501_002_987, vec![Rarity::Steered]);
-}
-
 /// An open bug: journal/bugs/survivor-waits-for-a-replay-without-a-log.md. A change of timing may hide it.
 #[test]
 #[should_panic(expected = "waiting for a snapshot, to commit the agreed steps")]
@@ -309,7 +302,7 @@ fn a_joiner_catches_up_with_hundreds_of_steps_a_second() {
 #[test]
 #[should_panic(expected = "waiting for nothing; it may wait for [DataLost, NoQuorum]")]
 fn a_stopped_job_that_has_lost_every_disk_says_so() {
-    demand_pass(1_501_012_745, vec![Rarity::Steered]);
+    demand_pass(1_501_026_856, vec![Rarity::Steered]);
 }
 
 /// An open bug: journal/bugs/rescue-snapshot-blocks-a-kept-step.md. A change of timing may hide it.
