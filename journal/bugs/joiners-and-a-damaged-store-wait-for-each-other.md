@@ -7,4 +7,4 @@ Status: open. The job stands still. No committed step is lost, but it is at risk
   The job waits for a new snapshot, and none is ordered in the 20 s until the deadline.
 - **Cause.** The trace shows that the joiners never ask to join, and never offer their state for a snapshot. By the code, a joiner with an uncommitted state from memory waits for its commit (`CatchUp::awaits_commit`), and nothing is committed until a new snapshot has repaired the store. Only members, or workers that offer their state, can save one. The lost slice is not put back from the disk either, since the loops have not ended (`store/restoring.rs`).
 - **Fix.** None was tried, since the code was frozen. No run shows which command ends the wait.
-- **Test.** `joiners_with_an_uncommitted_state_repair_a_damaged_store` in `crates/sim/tests/seeds.rs` is expected to fail.
+- **Test.** `joiners_with_an_uncommitted_state_repair_a_damaged_store` in `crates/sim/tests/scripts/open_waits.rs` is expected to fail.

@@ -311,17 +311,3 @@ fn a_joiner_catches_up_with_hundreds_of_steps_a_second() {
 fn a_stopped_job_that_has_lost_every_disk_says_so() {
     demand_pass(1_501_012_745, vec![Rarity::Steered]);
 }
-
-/// An open bug: journal/bugs/rescue-snapshot-blocks-a-kept-step.md. A change of timing may hide it.
-#[test]
-#[should_panic(expected = "waiting for a snapshot of step 18, to keep it")]
-fn a_rescue_snapshot_that_is_no_longer_needed_makes_way_for_a_kept_step() {
-    demand_pass(1_507_007_373, vec![Rarity::Kept]);
-}
-
-/// An open bug: journal/bugs/joiners-and-a-damaged-store-wait-for-each-other.md. A change of timing may hide it.
-#[test]
-#[should_panic(expected = "waiting for a snapshot, since the store has lost part of what is committed")]
-fn joiners_with_an_uncommitted_state_repair_a_damaged_store() {
-    demand_pass(1_506_018_792, vec![Rarity::Snapshots]);
-}

@@ -1,7 +1,9 @@
 //! Bugs that cost time or a promise, and no committed step. The scripts of those that are open are expected to fail.
 
 use instep_protocol::Step;
+use instep_protocol::coordinator::SaveMode;
 use instep_protocol::job_state::{Body, Cause, Item};
+use instep_protocol::kept::KeepPolicy;
 use instep_protocol::local::Finish;
 use instep_protocol::message::{Answer, Command, DecisionKind, ToLeader};
 use instep_sim::script::{Awaited, LedgerBackup, Node, Ongoing, Request, Script, Setup, ms, secs};
@@ -281,5 +283,58 @@ fn one_faulty_host_does_not_get_its_samples_blamed_although_it_is_restarted() {
             job.start_host(0);
             worker
         });
+    });
+}
+
+/// An open bug: journal/bugs/rescue-snapshot-blocks-a-kept-step.md.
+#[test]
+#[should_panic(expected = "to keep it")]
+fn a_rescue_snapshot_that_is_no_longer_needed_makes_way_for_a_kept_step() {
+    let (keep, finish) = (Some(KeepPolicy { every: 2, last: 100 }), Finish::Advance);
+    Setup { hosts: 2, copies: 1, keep, finish, steady: true, timings: 1, ..Setup::default() }.play(|job| {
+        let slices_of =
+            |host| move |it: Request| matches!(it, Request::WritePieces { host: h, is_log: false } if h == host);
+        job.run_steps(4);
+        let pause = job.pause_host(1);
+        job.run_until_members(1);
+        job.run_steps(6);
+        let unfinished = job.intercept("the slices of a kept step", slices_of(0));
+        let record = job.intercept("a record", |it| matches!(it, Request::WriteRecord { host: 0, .. }));
+        job.release(unfinished);
+        job.run_for(ms(300));
+        job.kill_host(0);
+        job.discard(record);
+        job.run_until("that snapshot is the reserve", |job| job.ledger().reserve.is_some());
+        job.end(pause);
+        let rescue = job.intercept("the slices of the removed worker's state", slices_of(1));
+        job.start_host(0);
+        job.run_until("a worker has replayed", |job| job.applied_on(0).contains(&job.ledger().agreed));
+        job.run_for(secs(1));
+        job.release(rescue);
+        let step = job.ledger().agreed;
+        job.expect_within(secs(20), "the job goes on", |job| job.ledger().agreed > step.next());
+    });
+}
+
+/// An open bug: journal/bugs/joiners-and-a-damaged-store-wait-for-each-other.md.
+#[test]
+#[should_panic(expected = "a snapshot, since the store has lost part of what is committed")]
+fn joiners_with_an_uncommitted_state_repair_a_damaged_store() {
+    let setup = Setup { hosts: 1, workers_per_host: 2, store: true, save: SaveMode::Snapshots, ..Setup::default() };
+    Setup { finish: Finish::Advance, prefers_frozen_states: true, steady: true, timings: 1, ..setup }.play(|job| {
+        job.run_until("a snapshot has committed steps", |job| job.ledger().commit.is_unlogged);
+        let outage = job.stop_store();
+        job.run_for(secs(1));
+        for _ in 0..2 {
+            job.kill_worker(0, 0);
+            job.run_until("its successor has a state", |job| {
+                job.applied_on(0).iter().filter(|step| **step > job.ledger().commit.step).count() == 2
+            });
+        }
+        job.run_for(secs(25));
+        let (slice, step) = (job.ledger().commit.needed().next().unwrap().object, job.ledger().agreed);
+        job.damage_store(|store| drop(store.objects.remove(&slice)));
+        job.end(outage);
+        job.expect_within(secs(20), "the job goes on", |job| job.committed() > step.0);
     });
 }
