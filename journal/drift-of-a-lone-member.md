@@ -17,7 +17,8 @@ The room is that of a learner's hold, 512 MiB or six states, and at most 1,024 s
 
 ## What failed
 The first version had a host say that its worker had failed two replays, for as long as that worker had taken no step. In 2 of 400 seeds of `--always save-every`, such a worker had long since passed, and a later lone member replayed for nothing. Now only a new failure counts.
-It also bounded the log only in bytes, and the simulator's oracle found a snapshot that was 2,066 steps old.
+In one seed of 4,000, the order came after another worker had taken the member's place, so it now names its worker.
+That version also bounded the log only in bytes, and the simulator's oracle found a snapshot that was 2,066 steps old.
 
 ## What is left
 A snapshot that is needed is still taken: when the member leaves or ends its loop, for a kept step or a repair, when the log can't keep up, and when the room is used up. A drift before it then becomes the model, unless a joiner has replayed it.

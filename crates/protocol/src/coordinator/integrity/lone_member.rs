@@ -10,33 +10,34 @@ use crate::coordinator::Context;
 use crate::membership::Proposal;
 use crate::message::ToHost;
 use crate::removal::RemovalCause;
-use crate::{DiskId, HostId, Step};
+use crate::{DiskId, HostId, Step, WorkerId};
 
 #[derive(Clone, Debug, Default)]
 pub struct LoneMember {
     /// The first of the steps that it has taken alone, and the disks of the hosts whose replays have failed since.
     objectors: (Option<Step>, BTreeSet<DiskId>),
-    is_replay_due: bool,
+    /// The member that is to replay, unless another has taken its place meanwhile.
+    suspect: Option<WorkerId>,
 }
 
 impl LoneMember {
     pub fn handle_failed_replays(&mut self, cx: &Context, host: HostId) {
         let since = cx.job.alone_since();
         if self.objectors.0 != since {
-            *self = Self { objectors: (since, BTreeSet::new()), is_replay_due: false };
+            *self = Self { objectors: (since, BTreeSet::new()), suspect: None };
         }
         let has_lone_steps = since.is_some_and(|first| first <= cx.job.agreed) && cx.job.veteran_count() == 1;
         if has_lone_steps && self.objectors.1.insert(host.disk) {
-            self.is_replay_due = true;
+            self.suspect = cx.job.membership.workers().next();
         }
     }
 
     /// The member's removal, if it is to replay. It can't while its newest steps are in no log.
     pub fn decide(&mut self, cx: &mut Context) -> Option<Proposal> {
-        if cx.job.has_unlogged_steps() || !std::mem::take(&mut self.is_replay_due) {
+        if cx.job.has_unlogged_steps() {
             return None;
         }
-        let worker = cx.job.membership.workers().next().filter(|_| cx.job.membership.len() == 1)?;
+        let worker = self.suspect.take().filter(|it| cx.job.membership.workers().eq([*it]))?;
         let mut proposal = Proposal { changes: cx.job.epoch(), ..Proposal::default() };
         let place = cx.job.membership.whereabouts(worker);
         proposal.because(format!("a joiner can't replay the steps of {worker} ({place}), so that replays them itself"));
