@@ -286,9 +286,8 @@ fn one_faulty_host_does_not_get_its_samples_blamed_although_it_is_restarted() {
     });
 }
 
-/// An open bug: journal/bugs/rescue-snapshot-blocks-a-kept-step.md.
+/// This one is fixed: journal/bugs/rescue-snapshot-blocks-a-kept-step.md.
 #[test]
-#[should_panic(expected = "to keep it")]
 fn a_rescue_snapshot_that_is_no_longer_needed_makes_way_for_a_kept_step() {
     let (keep, finish) = (Some(KeepPolicy { every: 2, last: 100 }), Finish::Advance);
     Setup { hosts: 2, copies: 1, keep, finish, steady: true, timings: 1, ..Setup::default() }.play(|job| {

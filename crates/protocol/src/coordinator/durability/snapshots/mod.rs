@@ -406,6 +406,12 @@ impl Snapshots {
         reported: &mut dyn ReportedHashes,
         is_held_back: bool,
     ) {
+        // One from before the job's snapshot can only become the reserve, and no longer once a newer reserve is back.
+        let is_needless =
+            |step| cx.job.commit.has_snapshot_after(step) && lone_disk::step_of_reserve_here(cx) >= Some(step);
+        if self.saved().is_some_and(|saved| is_needless(saved.step)) {
+            self.cancel(cx);
+        }
         let Some(taking) = self.taking.as_mut().filter(|_| cx.now >= self.next_review) else { return };
         self.next_review = cx.now + REVIEW_EVERY;
         // A worker shows no progress while it applies or hashes, so the wait is doubled until a slow one gets there.
