@@ -75,7 +75,7 @@ SCRIPTED = [
     ),
     scripted(
         "verdict-not-waited-for",
-        [Edit("protocol/src/notice.rs", "ms(3_000).max", "ms(1_000).max")],
+        [Edit("protocol/src/notice.rs", "LEAST_PATIENCE.max", "ms(1_000).max")],
         "workers_in_commit_obey_their_notice_when_the_disks_fill_after_the_step_is_agreed",
     ),
     scripted(

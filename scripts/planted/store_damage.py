@@ -18,7 +18,7 @@ STORE_DAMAGE = [
     ),
     scripted(
         "store-only-listed-at-the-end",
-        [Edit(f"{DURABILITY}/store/verification.rs", "depth == Depth::Listing || is_read()", "true || is_read()")],
+        [Edit(f"{DURABILITY}/store/verification.rs", "= depth == Depth::Listing ||", "= true ||")],
         "a_read_that_fails_is_no_pass",
     ),
     scripted(

@@ -53,7 +53,7 @@ impl Coordinator {
             (Role::Leading(leader), Command::Timeline(from)) => Answer::Timeline(leader.timing.traces.page(from)),
             (Role::Leading(leader), Command::Keep(chosen)) => {
                 let has_ended = finish::is_no_step_coming(&self.cx);
-                durability::kept::requests::handle_command(&mut self.cx, &mut leader.durability, chosen, has_ended)
+                leader.durability.handle_keep(&mut self.cx, chosen, has_ended)
             }
             (Role::Leading(_), Command::Insist(demand)) if demand.is_met(record) => Answer::Met(demand),
             (Role::Recovering(_), Command::Insist(demand @ Demand { change: Change::Resume(_), .. }))
