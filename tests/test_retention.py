@@ -37,9 +37,9 @@ def oldest_step(store) -> int:
 
 
 def test_a_hung_worker_is_shown_as_stalled_holds_nothing_and_comes_back(cluster):
-    start(cluster, 1, 1, LARGE_STEPS, store=cluster.store())
+    start(cluster, 1, 2, LARGE_STEPS, store=cluster.store())
     hung = cluster.host(hangs_when_told)
-    step_on(cluster, members=2)
+    step_on(cluster, members=3)
     cluster.flag("hang")
     status = cluster.wait_status(lambda status: "stalled" in states(status), "the worker to count as stalled")
     assert not status["learners"]
