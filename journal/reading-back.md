@@ -28,4 +28,12 @@ These figures are calculated for the example of docs/sizing.md: a state of 15.8 
 The store gives out the 19.7 GB/s that it takes, in 1,200 more gets a second. A provider that charges for traffic between regions charges for that too. The leader reads nothing more.
 A commit or a snapshot comes later by its last read. For an object of 16 MiB that is 0.2 s at 85 MB/s, and the store's latency. A loop that calls `advance` doesn't wait for that, and one that calls `commit` does in every step.
 
+For workloads/lumenfold-s3.toml, whose store takes 50 to 250 ms, a segment of the log waits for the slowest of its parts' reads, and the segments are saved one after another. So receipts should come about 0.3 s later, far within the window of 10 s, and no step should wait. The hosts read 14 MB/s together for the log.
+We measured that workload with 4 hosts of one worker, for 20 s and without faults, three times with each version side by side. The cores were busy with other work, so the goodput is low and says only that no difference showed.
+
+| | commit lag, median | 99th percentile | goodput |
+| --- | --- | --- | --- |
+| 0.3.0 | 0.86, 0.82 and 0.79 s | 2.1, 1.6 and 1.3 s | 0.48, 0.50 and 0.56 |
+| with the reads | 1.22, 1.14 and 1.08 s | 2.6, 2.2 and 2.3 s | 0.51, 0.48 and 0.59 |
+
 The simulator doesn't model the read, so there the store can still damage an object unseen, and the scrub's rules stay tested.
