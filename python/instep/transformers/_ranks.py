@@ -25,7 +25,9 @@ def is_programs(module: str | None) -> bool:
 
 
 @contextlib.contextmanager
-def noting_reads(trainer: Any, note: Callable[[], object]) -> Iterator[None]:
+def noting_reads(trainer: Any, note: Callable[[], object], *arguments: str) -> Iterator[None]:
+    """`arguments` are further ones of the trainer's that count."""
+
     def noting(owner: object, name: str) -> property:
         def read(instance: object) -> object:
             if instance is owner:
@@ -37,7 +39,8 @@ def noting_reads(trainer: Any, note: Callable[[], object]) -> Iterator[None]:
         return property(read, lambda instance, value: vars(instance).update({name: value}))
 
     with contextlib.ExitStack() as stack:
-        for owner, names in (trainer.state, _OF_STATE), (trainer.args.distributed_state, _OF_ARGUMENTS):
+        owners = trainer.state, trainer.args.distributed_state, trainer.args
+        for owner, names in zip(owners, (_OF_STATE, _OF_ARGUMENTS, arguments), strict=True):
             for name in names:
                 stack.enter_context(mock.patch.object(type(owner), name, noting(owner, name), create=True))
         yield
@@ -53,7 +56,7 @@ def watched_before_the_job(evaluate: Callable[..., Any]) -> Callable[..., Any]:
             caller = next(it for it in frames if it.f_code.co_name not in _ACCESSORS | _SAVES)
             trainer._has_asked_before_the_job |= is_programs(caller.f_globals.get("__name__"))
 
-        with noting_reads(trainer, note) if trainer.job is None else contextlib.nullcontext():
+        with noting_reads(trainer, note, "local_rank") if trainer.job is None else contextlib.nullcontext():
             return evaluate(trainer, *args, **options)
 
     return call
