@@ -163,6 +163,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The main job with the watch](runs/goodput-with-the-watch.md)
 - [Hostile input, fuzzing and the soak, up to 759261fb](runs/hardening.md)
 - [Long sweeps of the new design](runs/long-sweeps.md)
+- [The main job after the first fixes of 0.3.0's bugs](runs/main-job-after-the-fixes-of-0.3.0.md)
 - [Measurements up to 759261fb](runs/performance.md)
 - [Runs of the check of the promises, after 759261fb](runs/promises.md)
 - [An independent review of additive jobs](runs/review-additive.md)

@@ -32,12 +32,14 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [The stop of a finished job is hidden](6205-stop-of-a-finished-job-is-hidden.md)
 - [`instep keep` stops the steps for its snapshot](6206-keep-stops-the-steps-for-its-snapshot.md)
 - [A bucket with suspended versioning grows without bound](6207-suspended-versioning-grows-without-bound.md)
+- [Steps that 0.3.0 took through views of shards can't be replayed from its snapshot](6310-views-in-a-snapshot-of-0-3-0.md)
 - [A spare that can't be reached fills a member's memory](6401-unreached-spare-fills-a-members-memory.md)
 - [Each preemption begins a join again](6402-each-preemption-begins-a-join-again.md)
 - [A very large mismatch is never named](6404-large-mismatch-is-never-named.md)
 - [The drill takes a save interval for a hang](6603-drill-takes-a-save-interval-for-a-hang.md)
 - [A schedule can't lose a phase](6705-schedule-cannot-lose-a-phase.md)
 - [Another user could export the model from a drill](6907-another-user-exports-the-model-from-a-drill.md)
+- [Smaller batches are refused if a trainer's loader has `drop_last`](7307-smaller-batches-are-refused-with-drop-last.md)
 - [An evicted host with `--attach` stays](7406-evicted-host-with-attach-stays.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A signal handler or a thread changes the state while `apply` runs](change-while-apply-runs.md)
@@ -58,8 +60,8 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A move to a store that the hosts can't reach may take two commands to correct](move-out-of-the-hosts-reach.md)
 - [Two moves between stores wait for their timeout](moves-that-wait-for-their-timeout.md)
 - [Commits stand still while the only members' host sees another store](only-members-host-sees-another-store.md)
+- [Without the PyTorch adapter, a group's evaluation can count each item twice](plain-join-counts-a-groups-items-twice.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
-- [A rescue snapshot that is no longer needed blocks a kept step](rescue-snapshot-blocks-a-kept-step.md)
 - [Saving a step's change to a module's extra state lost steps, and was undone](saving-a-steps-extra-state-is-undone.md)
 - [A store that is slow to answer](slow-first-byte.md)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
@@ -531,6 +533,11 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Leaving a store for none ended the hosts whose disks were small caches](7402-leaving-a-store-ends-every-host.md)
 - [After a failed move, the job's advice gave up steps that the old store had](7403-failed-move-gives-up-a-whole-store.md)
 - [After a restore, the log of the loss kept the lost history](7405-log-of-the-loss-keeps-a-lost-history.md)
+- [The first step after an upgrade lost a set's place](7501-upgrade-loses-a-sets-place.md)
+- [A shuffled mix was missed beside other data, and stranded a saved job](7502-shuffled-mix-beside-other-data.md)
+- [A `break` between local steps counted as a shuffle](7503-break-in-diloco-counts-as-a-shuffle.md)
+- [A loop's first step could give it the wrong data](7507-first-step-gives-a-wrong-default.md)
+- [A trainer's changed clipping was ignored, or spoilt the log](7602-changed-clipping-is-ignored.md)
 - [A Trainer's worker aborted as it exited](abort-at-a-trainers-exit.md)
 - [A PyTorch worker that kept its iterator aborted at its exit](abort-at-exit-with-a-kept-iterator.md)
 - [Accelerate's scheduler moved on in skipped steps](accelerates-scheduler-in-skipped-steps.md)
@@ -749,6 +756,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A host that replaced its link to the leader was removed as gone](replaced-link-taken-for-an-exit.md)
 - [A learner dropped a replay that nothing had contradicted](replay-dropped-before-its-hash.md)
 - [A spare's wrong replay was saved although a lost survivor's hash contradicted it](replay-that-was-not-reported.md)
+- [A rescue snapshot that is no longer needed blocks a kept step](rescue-snapshot-blocks-a-kept-step.md)
 - [The last host left with the only state, although new hosts were there to take a copy](reserve-ends-the-stay.md)
 - [A reserve did not count after 128 takeovers](reserve-from-a-forgotten-term.md)
 - [A lone host's reserve was lost with the ledger, or never saved](reserve-lost-with-the-ledger.md)
