@@ -218,9 +218,10 @@ def have_an_accident(accident):
     log("ended", step=job.applied)
 
 
-@pytest.mark.parametrize("accident", ["aborts", "clears and clears again"])
-def test_a_difference_within_a_group_costs_only_a_restart(cluster, accident):
-    host = cluster.host(have_an_accident, args={"accident": accident}, processes=2, patience=300, restarts=2)
+@pytest.mark.parametrize(("accident", "restarts"), [("aborts", 1), ("clears and clears again", 2)])
+def test_a_difference_within_a_group_costs_only_a_restart(cluster, accident, restarts):
+    """The second accident happens twice."""
+    host = cluster.host(have_an_accident, args={"accident": accident}, processes=2, patience=300, restarts=restarts)
     cluster.finish(host)
     assert "UsageError" in host.output()
     assert [end.step for end in cluster.events("ended")] == [6] * 2

@@ -139,8 +139,11 @@ impl Cluster {
                 world.steering.begin_resume();
             }
         }
-        if matches!(world.steering.pause, Pause::Resuming(_)) {
-            world.oracle.notices.operator_resumes(world.now);
+        match world.steering.pause {
+            Pause::Stopping(_) => world.oracle.notices.stop_begins(),
+            Pause::Stopped(..) => world.oracle.notices.stop_has_succeeded(world.now),
+            Pause::Resuming(_) => world.oracle.notices.operator_resumes(world.now),
+            Pause::None => world.oracle.notices.job_runs(&world.ledgers[LedgerId::FLEET.0].state),
         }
         let pause = match &world.steering.pause {
             Pause::Stopping(command) | Pause::Resuming(command) => Some(command.clone()),

@@ -1,7 +1,8 @@
 //! Who has been told to leave, and when. Nobody else may end as preempted, or leave without a verdict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use instep_protocol::job_state::JobState;
 use instep_protocol::{HostId, Time, WorkerId};
 
 #[derive(Default)]
@@ -11,8 +12,18 @@ pub struct Notices {
     /// When a worker that was told by itself last left its loop. Its host may have known nothing before.
     last_obeyed: Option<Time>,
     started: BTreeMap<HostId, Time>,
-    /// When an operator last asked to lift a stop.
-    last_resume: Option<Time>,
+    /// When the `instep stop` of the present pause had succeeded, if it has.
+    stopped: Option<Time>,
+    last_resume: Option<Resume>,
+}
+
+struct Resume {
+    /// When the operator last asked for it.
+    asked: Time,
+    /// When the stop that it lifts had succeeded. A host that has started since has heard of it.
+    stopped: Time,
+    /// They have been members since, so the stop was not for them.
+    rejoined: BTreeSet<WorkerId>,
 }
 
 impl Notices {
@@ -25,13 +36,30 @@ impl Notices {
         self.started.insert(host, now);
     }
 
-    pub fn operator_resumes(&mut self, now: Time) {
-        self.last_resume = Some(now);
+    pub fn stop_begins(&mut self) {
+        self.stopped = None;
     }
 
-    /// A stop tells every worker to leave. One whose host is older than the resume may obey only afterwards.
-    pub fn may_obey_a_stop_late(&self, worker: WorkerId) -> bool {
-        self.started.get(&worker.host).is_some_and(|started| Some(*started) <= self.last_resume)
+    pub fn stop_has_succeeded(&mut self, now: Time) {
+        self.stopped.get_or_insert(now);
+    }
+
+    pub fn operator_resumes(&mut self, now: Time) {
+        self.last_resume = Some(Resume { asked: now, stopped: self.stopped.unwrap_or(now), rejoined: BTreeSet::new() });
+    }
+
+    /// Called at each inspection between two pauses.
+    pub fn job_runs(&mut self, ledger: &JobState) {
+        self.stopped = None;
+        if let Some(resume) = self.last_resume.as_mut().filter(|_| !ledger.stopped) {
+            resume.rejoined.extend(ledger.membership.workers());
+        }
+    }
+
+    /// A stop tells every worker to leave. One that was away may obey only after the resume, whose time this returns.
+    pub fn missed_stop(&self, worker: WorkerId) -> Option<Time> {
+        let (resume, started) = self.last_resume.as_ref().zip(self.started.get(&worker.host))?;
+        (*started <= resume.stopped && !resume.rejoined.contains(&worker)).then_some(resume.asked)
     }
 
     pub fn ends_loop(&mut self, now: Time, worker: WorkerId) {

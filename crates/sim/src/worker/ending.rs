@@ -74,7 +74,7 @@ impl Worker {
             }
             ending @ (Some(Ending::Preempted) | None) => {
                 let was_told = world.oracle.notices.since(self.id).is_some();
-                let was_told = was_told || world.oracle.notices.may_obey_a_stop_late(self.id);
+                let was_told = was_told || world.oracle.notices.missed_stop(self.id).is_some();
                 demand!(ending.is_none() || was_told, Contract, "{who} ends as preempted, and nobody told it to leave");
                 demand!(
                     rest != Rest::Ended,
