@@ -65,10 +65,15 @@ impl Host {
             _ if !leads => {}
             ToHost::Ping { leading: false } => self.handle_unlinked(link),
             ToHost::Entry(entry) => {
+                let was_stopped = self.cx.job.stopped;
                 if self.cx.job.apply(&entry).is_err() {
                     // It can only be a leader that has gone back without a new welcome.
                     self.cx.send(ToLeader::Ahead);
                     return self.handle_unlinked(link);
+                }
+                if !was_stopped && !self.cx.job.stopped {
+                    // A resume that is repeated on a restored ledger raises the count, and lifts no stop.
+                    self.first_stops = Some(self.cx.job.stops);
                 }
                 if let Some(Proposal { rollout: Some(rollout), evict, .. }) = entry.body.proposal()
                     && evict.contains(&WorkerId::all_on(self.cx.id()))
