@@ -80,6 +80,12 @@ impl Oracle {
         if !culprits.iter().any(is_voter) {
             let is_any_hit = mismatch.raised_on_all || mismatch.ranks.iter().any(is_voter);
             demand!(!is_any_hit, Blame, "only workers without a vote are wrong, but {mismatch}");
+            if let [culprit] = culprits[..]
+                && mismatch.covers(seen.members.len())
+                && seen.members.iter().any(has_vote)
+            {
+                demand!(mismatch.ranks == culprits, Blame, "rank {culprit} is wrong, but {mismatch}");
+            }
         } else if let [culprit] = culprits[..]
             && mismatch.covers(seen.members.len())
             && self.is_outweighed(self.records.origin(attempt), &seen.among(has_vote), seen.members[culprit.0 as usize])

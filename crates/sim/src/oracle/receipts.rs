@@ -148,6 +148,11 @@ impl Oracle {
         self.agreed.get(&attempt)?.after.as_ref()
     }
 
+    /// The state that this worker would have without a drift.
+    pub fn sound_state_of(&self, worker: WorkerId) -> Option<&State> {
+        self.state_after(self.histories.get(&worker)?.last?.attempt)
+    }
+
     /// An applied attempt, as an entry of the log.
     pub(super) fn as_applied(&self, attempt: AttemptId) -> Applied {
         let Agreed { step, epoch, shards, update, first_applied, .. } = self.agreed[&attempt];

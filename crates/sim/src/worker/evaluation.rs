@@ -8,7 +8,7 @@ use instep_protocol::evaluation::{Number, Sums};
 use instep_protocol::worker::{Error, EvaluationTask};
 
 use super::process::Simulated;
-use super::{Worker, name};
+use super::{State, Worker, name};
 use crate::oracle::broken;
 use crate::world::World;
 use crate::{Flaw, Promise};
@@ -31,7 +31,8 @@ impl Evaluating {
 impl Worker {
     pub(super) fn evaluate(&mut self, world: &mut World) -> Result<Poll<()>, Error> {
         // Each item has a sum of its own, which also shows the state that it was computed on.
-        let value = Number::Integer((self.user.state.hash(0..world.scenario.words) >> 8) as i64 + 1);
+        let value_of = |state: &State| Number::Integer((state.hash(0..world.scenario.words) >> 8) as i64 + 1);
+        let (value, sound_value) = (value_of(&self.user.state), world.oracle.sound_state_of(self.id).map(value_of));
         let sums_of = |items: Range<u64>, value| Sums::from_iter(items.map(|item| (item.to_string(), value)));
         let is_wrong = world.flaw_of(self.id, self.user.steps_taken) == Some(Flaw::Misjudges);
         let (own_value, has_drifted) =
@@ -58,8 +59,11 @@ impl Worker {
             EvaluationTask::Return(sums) if is_wrong && sums == sums_of(0..ITEMS, own_value) => {
                 process.world.count("evaluations of a bad version")
             }
-            // The others check these sums.
-            EvaluationTask::Return(_) if has_drifted => process.world.count("evaluations of another state returned"),
+            EvaluationTask::Return(sums)
+                if has_drifted && sound_value.is_some_and(|it| sums == sums_of(0..ITEMS, it)) =>
+            {
+                process.world.count("evaluations of another state returned")
+            }
             EvaluationTask::Return(sums) => {
                 let wrong = broken(Promise::Contract, format!("{} has evaluated {sums:?}", name(&self.id)));
                 process.world.check(wrong);
