@@ -157,15 +157,16 @@ fn a_version_whose_gradients_are_finite_blames_no_old_member() {
 
 #[test]
 fn old_members_get_no_sums_of_the_new_ones() {
-    for (old_delay, of_bad_version) in [(0, 0), (3, 0), (20, 3)] {
+    for old_delay in [0, 3, 20] {
         setup(2).play(|job| {
             join(job, Flaw::Misjudges, 1);
             job.run_steps(2);
             job.run_into_next_step();
             (0..5)
                 .for_each(|host| job.make_evaluate_after(host, 0, secs(if host < 2 { old_delay } else { 0 }), secs(1)));
-            job.run_until("all have sums", |job| job.count("evaluations returned") == 5 - of_bad_version);
-            assert_eq!(job.count("evaluations of a bad version"), of_bad_version);
+            let counts =
+                |job: &Script| ["evaluations returned", "evaluations of a bad version"].map(|it| job.count(it));
+            job.run_until("each has the sums of its own version", |job| counts(job) == [2, 3]);
         });
     }
 }
