@@ -9,7 +9,7 @@
 //! | which hash is right | The same. A non-voter can second a voter's hash, and can make a lone voter replay. |
 //! | a fault that has no author, such as an overflow | The [suspects](Electorate::suspects) are named first. |
 //! | an error for every worker | It must come from [every proved version](Electorate::binds_all) among the members. |
-//! | an evaluation | A voter gets sums of voters only. |
+//! | an evaluation | A worker gets sums of its own version only, and only voters can confirm a state. |
 //! | a step or the end of the job, while no member votes | It waits: see `coordinator/membership/vacancy.rs`. |
 //!
 //! Reports of silence and of broken links come from agents, and not from programs, so every host has a vote on those.

@@ -25,10 +25,27 @@ impl JobState {
 
     /// How many samples each member gets in a later step if nothing changes, given the samples that are then `left`.
     pub fn quotas(&self, left: Option<u64>) -> Vec<u64> {
-        if self.is_additive() {
-            return self.pace.shares(&self.costs_by_rank(), left);
+        let mut quotas = if self.is_additive() {
+            self.pace.shares(&self.costs_by_rank(), left)
+        } else {
+            self.pace.quotas(&Vec::from_iter(self.membership.members().map(|member| member.batch)), left)
+        };
+        self.give_trial_a_share(&mut quotas, |quota| *quota > 0);
+        quotas
+    }
+
+    /// A step without samples doesn't count for a trial. So if no member on trial has any, the last of them takes the last share.
+    fn give_trial_a_share<T>(&self, by_rank: &mut [T], has_samples: impl Fn(&T) -> bool) {
+        if self.trials.is_empty() || self.pace.global_batch.is_none() {
+            return;
         }
-        self.pace.quotas(&Vec::from_iter(self.membership.members().map(|member| member.batch)), left)
+        let tried = self.membership.workers().enumerate().filter(|(_, worker)| self.is_on_trial(*worker));
+        let tried = Vec::from_iter(tried.map(|(rank, _)| rank));
+        if !tried.iter().any(|rank| has_samples(&by_rank[*rank]))
+            && let Some((taker, giver)) = tried.last().zip(by_rank.iter().rposition(has_samples))
+        {
+            by_rank.swap(*taker, giver);
+        }
     }
 
     /// Each host's samples in a full step, if shares follow speed.
@@ -48,6 +65,15 @@ impl JobState {
 
     /// `held` has the hands of the attempt before, if that was at the same step.
     pub(super) fn deal(&self, held: &FxHashMap<WorkerId, &Samples>) -> SampleAssignment {
+        let mut assignment = self.deal_by_rank(held);
+        // Later attempts leave the members the hands that they have computed.
+        if held.is_empty() {
+            self.give_trial_a_share(&mut assignment.by_rank, |hand| !hand.is_empty());
+        }
+        assignment
+    }
+
+    fn deal_by_rank(&self, held: &FxHashMap<WorkerId, &Samples>) -> SampleAssignment {
         let held = self.membership.workers().map(|worker| held.get(&worker).copied());
         if self.is_additive() {
             let claims =

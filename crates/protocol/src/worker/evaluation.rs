@@ -69,17 +69,16 @@ impl<B> Worker<B> {
         if self.evaluates_alone() {
             return Ok(());
         }
+        // A worker that must load the state again only wants the others' sums. Its hash may be older than its fault.
+        let mask = if self.must_reload() { u64::MAX } else { 0 };
         // Without items there is nothing that the state could spoil.
-        let state_hash = if items == 0 { 0 } else { self.replica.whole_hash(process)? };
+        let state_hash = if items == 0 { 0 } else { self.replica.whole_hash(process)? ^ mask };
         self.evaluating.state_hash = state_hash;
         process.send(ToAgent::Evaluate(Some(EvaluationRequest { id, state_hash, done: None })))
     }
 
     fn evaluates_alone(&self) -> bool {
-        self.replica.is_initial()
-            || self.replica.is_wrong()
-            || self.must_reload()
-            || self.evaluating.follows_a_failure()
+        self.replica.is_initial() || self.replica.is_given_up() || self.evaluating.follows_a_failure()
     }
 
     pub fn poll_evaluation<P: Process<Buffer = B>>(
@@ -99,7 +98,7 @@ impl<B> Worker<B> {
                 Ok(Poll::Pending)
             }
             Some(EvaluationReply::Finished(sums, position)) => {
-                self.evaluating.position = Some(position);
+                self.evaluating.position = (!self.must_reload()).then_some(position);
                 self.evaluating.unreturned.pop();
                 Ok(Poll::Ready(EvaluationTask::Return(sums)))
             }
@@ -114,7 +113,7 @@ impl<B> Worker<B> {
         process.send(ToAgent::Evaluate(Some(EvaluationRequest { id, state_hash, done: Some((share, sums)) })))
     }
 
-    /// Where the job stood when the last evaluation returned. `None` if this worker computed that one alone.
+    /// Where the job stood when the last evaluation returned. `None` if this worker computed that one alone, or knew its state to be wrong.
     pub fn position_at_evaluation(&self) -> Option<JobPosition> {
         self.evaluating.position
     }

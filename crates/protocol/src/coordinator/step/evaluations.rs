@@ -1,6 +1,6 @@
 //! Who computes which share of an [evaluation](crate::evaluation).
 //!
-//! It is cut into one share for each voter. A worker with nothing to do gets its own, or else another by this table.
+//! It is cut into one share for each member of the caller's version. A worker with nothing to do gets its own, or else another by this table.
 //!
 //! | the share | is dealt to it |
 //! | --- | --- |
@@ -11,7 +11,7 @@
 //! The first result of a share counts. Shares are added in the order of their items, whoever has computed them.
 //!
 //! Only the results of one camp are added up, so no worker gets a number from a state that is neither its own nor confirmed.
-//! A camp computes nothing, and gets the sums of another, if that one consists of voters, and its hash is the same or is confirmed.
+//! A camp computes nothing, and gets the sums of another, if that one has the same version, and its hash is confirmed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,6 +23,7 @@ use crate::coordinator::integrity::result_hash::ResultHashes;
 use crate::electorate::Electorate;
 use crate::evaluation::{EvaluationId, EvaluationReply, EvaluationRequest, JobPosition, Sums};
 use crate::message::ToHost;
+use crate::rollout::Version;
 use crate::{HostId, Serial, Time, WorkerId};
 
 /// How long a share is kept for a member that is in its own code.
@@ -46,11 +47,11 @@ enum Progress {
     Done(Sums),
 }
 
-/// The workers that have made one call with the same state, and all have a vote or all have none. Usually that is everyone.
+/// The workers that have made one call with the same state and version, and so with the same function. Usually that is everyone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 struct Camp {
     id: EvaluationId,
-    has_vote: bool,
+    version: Version,
     state_hash: u64,
 }
 
@@ -111,16 +112,15 @@ impl Evaluations {
     ) {
         self.overtaken.remove(&worker);
         let Some(EvaluationRequest { id, state_hash, done }) = request else { return self.withdraw(worker, None) };
-        let has_vote =
-            cx.fleet.get(worker.host).is_some_and(|peer| Electorate::of(&cx.job).admits(peer.info().version));
-        let camp = Camp { id, has_vote, state_hash };
+        let Some(version) = cx.fleet.get(worker.host).map(|peer| peer.info().version) else { return };
+        let camp = Camp { id, version, state_hash };
         self.withdraw(worker, Some(camp));
         let source = self.source(cx, hashes, camp, worker);
         if let Some(finished) = self.finished.get(&source).filter(|it| it.serves(cx, worker)) {
             reply_with_sums(cx, worker, id, &finished.sums);
             return self.withdraw(worker, None);
         }
-        let evaluation = self.running.entry(camp).or_insert_with(|| Evaluation::new(cx, id));
+        let evaluation = self.running.entry(camp).or_insert_with(|| Evaluation::new(cx, camp));
         evaluation.workers.insert(worker);
         evaluation.idle.insert(worker);
         if let Some((share, sums)) = done
@@ -156,11 +156,10 @@ impl Evaluations {
 
     /// The camp whose sums this worker of camp `own` is to get.
     fn source(&self, cx: &Context, hashes: &mut ResultHashes, own: Camp, worker: WorkerId) -> Camp {
-        let voters =
-            Camp { has_vote: true, state_hash: 0, ..own }..=Camp { has_vote: true, state_hash: u64::MAX, ..own };
-        let running = self.running.range(voters.clone()).filter(|(camp, _)| **camp != own);
+        let rivals = Camp { state_hash: 0, ..own }..=Camp { state_hash: u64::MAX, ..own };
+        let running = self.running.range(rivals.clone()).filter(|(camp, _)| **camp != own);
         let running = running.filter(|(_, it)| it.workers.iter().any(|worker| !is_lost(cx, *worker)));
-        let finished = self.finished.range(voters).filter(|(camp, it)| **camp != own && it.serves(cx, worker));
+        let finished = self.finished.range(rivals).filter(|(camp, it)| **camp != own && it.serves(cx, worker));
         let running = running.map(|(camp, it)| (*camp, it.has_majority(cx)));
         let others = Vec::from_iter(running.chain(finished.map(|(camp, it)| (*camp, it.had_majority))));
         if others.is_empty() {
@@ -169,8 +168,7 @@ impl Evaluations {
         let known = if own.id.step == cx.job.agreed { hashes.known(cx) } else { cx.job.hash_after(own.id.step) };
         let is_confirmed =
             |(camp, has_majority): &&(Camp, bool)| known.map_or(*has_majority, |it| it == camp.state_hash);
-        let alike = || others.iter().find(|(camp, _)| camp.state_hash == own.state_hash);
-        others.iter().find(is_confirmed).or_else(alike).map_or(own, |(camp, _)| *camp)
+        others.iter().find(is_confirmed).map_or(own, |(camp, _)| *camp)
     }
 
     pub fn handle_tick(&mut self, cx: &mut Context, hashes: &mut ResultHashes) {
@@ -235,9 +233,10 @@ struct Elsewhere {
 }
 
 impl Evaluation {
-    fn new(cx: &Context, id: EvaluationId) -> Self {
+    fn new(cx: &Context, Camp { id, version, .. }: Camp) -> Self {
+        let crews = cx.job.membership.hosts.iter().filter(|crew| crew.host.version == version);
         // The members have another state than a worker that is behind.
-        let members = Electorate::of(&cx.job).voters().filter(|_| id.step >= cx.job.agreed);
+        let members = crews.flat_map(|crew| crew.workers()).filter(|_| id.step >= cx.job.agreed);
         let mut owners: Vec<_> = members.zip(0..id.items).map(|(worker, _)| Progress::KeptFor(worker)).collect();
         if owners.is_empty() && id.items > 0 {
             owners.push(Progress::Free);
