@@ -191,6 +191,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Second readings: a store that is emptied of its data too](readings/emptied-store.md)
 - [The last second readings](readings/final.md)
 - [Second readings](readings/first-round.md)
+- [Second readings of the tests that changed with the fixes of 0.3.0](readings/fixes-of-0.3.0.md)
 - [Second readings: tests that failed now and then, and two smaller changes](readings/flakes.md)
 - [Second readings: groups, sharding, relays and last copies](readings/growth.md)
 - [Second reading: a notice during a takeover, and the end of a job in its store](readings/handover.md)

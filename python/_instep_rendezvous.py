@@ -4,13 +4,27 @@
 instep. See journal/bugs/6901-stranger-ends-a-host-through-its-rendezvous.md.
 """
 
+import functools
 import os
+import socket
 import sys
 from datetime import timedelta
 from typing import Any
 
 VARIABLES = "MASTER_PORT", "USE_LIBUV"
 """PyTorch reads one of these just before it makes a store, for `env://` and for `tcp://`."""
+
+
+@functools.cache
+def _path_of_file(door: str) -> str:
+    """The launcher hands the file over. A container might not be allowed to open it by any name of the launcher's."""
+    with socket.socket(socket.AF_UNIX) as link:
+        link.connect("\0" + door.removeprefix("@"))
+        _, files, _, _ = socket.recv_fds(link, 1, 1)
+    if not files:
+        raise PermissionError("a group's processes must run as the user of their `instep run`")
+    os.set_inheritable(files[0], False)
+    return f"/proc/self/fd/{files[0]}"
 
 
 def replace_server() -> None:
@@ -21,12 +35,12 @@ def replace_server() -> None:
 
     def create_store(hostname: str, port: int, rank: int, world_size: int, timeout: timedelta, *rest: Any) -> Any:
         distributed = sys.modules["torch.distributed"]
-        launchers_port, _, path = os.environ.get("INSTEP_RENDEZVOUS", "").partition(" ")
+        launchers_port, _, door = os.environ.get("INSTEP_RENDEZVOUS", "").partition(" ")
         if world_size == 1 and port == 0:
             return distributed.HashStore()
         if str(port) != launchers_port:
             return original(hostname, port, rank, world_size, timeout, *rest)
-        file = distributed.FileStore(path)
+        file = distributed.FileStore(_path_of_file(door))
         file.set_timeout(timeout)
         # The file outlasts a process group, whose keys would mislead the next.
         return distributed.PrefixStore(str(file.add(f"groups of process {rank}", 1)), file)

@@ -41,6 +41,10 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Another user could export the model from a drill](6907-another-user-exports-the-model-from-a-drill.md)
 - [Smaller batches are refused if a trainer's loader has `drop_last`](7307-smaller-batches-are-refused-with-drop-last.md)
 - [An evicted host with `--attach` stays](7406-evicted-host-with-attach-stays.md)
+- [Old members that hang outlast a new version](7702-hung-old-member-outlasts-a-new-version.md)
+- [An old version's NaN ends the mended version](7704-old-versions-nan-ends-the-mended-one.md)
+- [NaN on trial ends a job of one member](7708-nan-on-trial-ends-a-job-of-one-member.md)
+- [After a stop, one stale host outvotes the required version](7710-one-stale-host-outvotes-a-restart.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A signal handler or a thread changes the state while `apply` runs](change-while-apply-runs.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
@@ -72,6 +76,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Under `--save-every`, a sole survivor waits for a replay that can't come](survivor-waits-for-a-replay-without-a-log.md)
 - [Three stale hosts can be the only hashers of a share](three-stale-hosts-share-a-block.md)
 - [An ended job that gives its lost store up names no wait](unnamed-wait-after-a-lost-store.md)
+- [Some simulated jobs go wrong around a stop and its resume](untraced-seeds-around-a-stop.md)
 - [A paused host's verdict is lost with the ledger](verdict-is-lost-with-the-ledger.md)
 
 ## What is left is a limit of the promises
@@ -126,6 +131,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A change while a step was awaited spoiled the log](6904-change-while-a-step-is-awaited.md)
 - [A Trainer's evaluation before `train` overwrote the best model](7009-evaluation-before-train.md)
 - [Two kinds of stream gave other items when read by shards](7310-7311-streams-whose-shards-give-other-items.md)
+- [A mixin's evaluation overwrote the best model](7804-evaluation-of-a-mixin-overwrote-the-best-model.md)
 - [Accelerate's `gather` gathers nothing](accelerates-gather.md)
 - [Some of Lightning's calls did not cover all workers](collectives-that-the-trainers-lack.md)
 - [A late `zero_grad` dropped a batch in silence](late-zero-grad-drops-a-batch.md)
@@ -538,6 +544,12 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A `break` between local steps counted as a shuffle](7503-break-in-diloco-counts-as-a-shuffle.md)
 - [A loop's first step could give it the wrong data](7507-first-step-gives-a-wrong-default.md)
 - [A trainer's changed clipping was ignored, or spoilt the log](7602-changed-clipping-is-ignored.md)
+- [A rollout never ended if the new worker got no samples](7701-rollout-never-tries-an-idle-worker.md)
+- [Two versions added up their evaluations](7705-two-versions-add-up-their-evaluations.md)
+- [A worker that knew of its drift evaluated its own state](7706-drifted-worker-evaluates-its-own-state.md)
+- [An old ledger erased steps from the log of the loss](7801-old-ledger-erased-the-log-of-the-loss.md)
+- [A group in a rootless container could not meet](7802-group-in-a-container-could-not-meet.md)
+- [A word in a path ended the wait for a bucket](7803-word-in-a-path-ended-the-wait-for-a-bucket.md)
 - [A Trainer's worker aborted as it exited](abort-at-a-trainers-exit.md)
 - [A PyTorch worker that kept its iterator aborted at its exit](abort-at-exit-with-a-kept-iterator.md)
 - [Accelerate's scheduler moved on in skipped steps](accelerates-scheduler-in-skipped-steps.md)

@@ -2,11 +2,12 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixListener;
 use std::time::Duration;
 
-use instep_worker::group::{GROUP_VARIABLE, Place};
-use rustix::net::{AddressFamily, SocketFlags, SocketType};
+use instep_worker::group::{GROUP_VARIABLE, Peer, Place};
+use rustix::net::{AddressFamily, Shutdown, SocketFlags, SocketType};
 
 /// A program may take minutes to load its model, so it is only reminded. The first reminder comes after this long.
 const FIRST_REMINDER: Duration = Duration::from_secs(10);
@@ -42,8 +43,8 @@ pub struct Rendezvous {
     port: u16,
     /// Bound, and not listening: no connection is given its port, and process 0 may still listen there.
     _reservation: OwnedFd,
-    /// PyTorch's processes meet in this, and not on the port. Only this user can open it.
-    file: OwnedFd,
+    /// PyTorch's processes meet in a file in memory, and not on the port. This hands it to those of our own user.
+    door: UnixListener,
 }
 
 impl Rendezvous {
@@ -52,21 +53,41 @@ impl Rendezvous {
         let reservation = reserve_port(AddressFamily::INET6).or_else(|_| reserve_port(AddressFamily::INET))?;
         let port = SocketAddr::try_from(rustix::net::getsockname(&reservation)?)?.port();
         let file = rustix::fs::memfd_create("instep-rendezvous", rustix::fs::MemfdFlags::CLOEXEC)?;
-        Ok(Self { socket: format!("@instep-group-{:016x}", crate::random()), port, _reservation: reservation, file })
+        let socket = format!("@instep-group-{:016x}", crate::random());
+        let door = UnixListener::bind_addr(&instep_worker::socket_address(&door_of(&socket))?)?;
+        let listener = door.try_clone()?;
+        std::thread::Builder::new().name("rendezvous".into()).spawn(move || {
+            for peer in listener.incoming().map_while(Result::ok).filter_map(Peer::of) {
+                peer.write(&[0], &[file.as_fd()], Duration::ZERO).ok();
+            }
+            // After any error, those who come later are refused, and don't wait.
+            rustix::net::shutdown(&listener, Shutdown::Both).ok();
+        })?;
+        Ok(Self { socket, port, _reservation: reservation, door })
     }
 
     /// What replaces the variables of [`of_worker`] in one of a group's processes.
     pub fn variables(&self, process: u32, processes: u32) -> Vec<(&'static str, String)> {
         let place = Place { process: process as usize, processes: processes as usize, socket: self.socket.clone() };
-        let file = format!("/proc/{}/fd/{}", std::process::id(), self.file.as_raw_fd());
         vec![
             ("RANK", process.to_string()),
             ("WORLD_SIZE", processes.to_string()),
             ("MASTER_PORT", self.port.to_string()),
-            (RENDEZVOUS_VARIABLE, format!("{} {file}", self.port)),
+            (RENDEZVOUS_VARIABLE, format!("{} {}", self.port, door_of(&self.socket))),
             (GROUP_VARIABLE, place.to_string()),
         ]
     }
+}
+
+impl Drop for Rendezvous {
+    /// Ends the thread that waits at the door.
+    fn drop(&mut self) {
+        rustix::net::shutdown(&self.door, Shutdown::Both).ok();
+    }
+}
+
+fn door_of(socket: &str) -> String {
+    format!("{socket}-file")
 }
 
 /// Binds a port that the kernel chooses, on every address. IPv6 includes those of IPv4.

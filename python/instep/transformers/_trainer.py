@@ -2,9 +2,10 @@
 
 import contextlib
 import copy
+import functools
 import os
 import signal
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -67,8 +68,11 @@ class Trainer(transformers.Trainer):
 
     def __init_subclass__(cls, **options: Any) -> None:
         super().__init_subclass__(**options)
-        for name in {"evaluate", "predict"} & vars(cls).keys():
-            setattr(cls, name, watched_before_the_job(vars(cls)[name]))
+        for name in "evaluate", "predict":
+            owner = next(base for base in cls.__mro__ if name in vars(base))
+            # A mixin's version counts as the subclass's own.
+            if owner is cls or not issubclass(owner, Trainer):
+                setattr(cls, name, watched_before_the_job(vars(cls).get(name) or _inherited(cls, name)))
 
     @watched_before_the_job
     def evaluate(self, *args: Any, **kwargs: Any) -> Any:
@@ -199,3 +203,11 @@ class Trainer(transformers.Trainer):
 
 class Seq2SeqTrainer(Trainer, transformers.Seq2SeqTrainer):
     """Takes the place of `transformers.Seq2SeqTrainer`."""
+
+
+def _inherited(cls: Any, name: str) -> Callable[..., Any]:
+    @functools.wraps(getattr(cls, name))
+    def call(trainer: Any, *args: Any, **options: Any) -> Any:
+        return getattr(super(cls, trainer), name)(*args, **options)
+
+    return call

@@ -21,7 +21,9 @@ pub async fn follow(own: EventSender, client: Client, archive: Archive, publish:
             && status.leading
             && let Some(job) = identity.job.filter(|job| status.job == Some(job.to_string()))
         {
-            archive.cut_after(job, status.agreed);
+            if !status.recovering {
+                archive.cut_after(job, status.agreed);
+            }
             publish.send_replace(Some(status));
             heard = Some((leader, job));
         }

@@ -271,8 +271,9 @@ pub fn kind_of(error: &str) -> FailureKind {
 
 /// Whether the server could not be reached, or has failed. A want of keys or a wrong certificate won't pass by itself.
 pub fn is_outage(error: &(dyn std::error::Error + 'static)) -> bool {
-    const FAILED: [&str; 5] = ["408", "500", "502", "503", "504"];
-    const PERMANENT: [&str; 2] = ["token request", "certificate"];
+    const FAILED: [&str; 2] = ["408", "5"];
+    // The text has the request's URL, in which a space is escaped. So no object's name can pass for one of these.
+    const PERMANENT: [&str; 3] = ["token request", "peer certificate", "status code: 501"];
     let causes = || std::iter::successors(Some(error), |it| it.source());
     let text = String::from_iter(causes().map(ToString::to_string));
     let is_unreached =

@@ -40,6 +40,7 @@ pub use self::any::AnyJob;
 pub use self::channel::Group;
 pub use self::head::Relay;
 pub use self::job::GroupJob;
+pub use self::sockets::Peer;
 use crate::Error;
 
 /// Has the [`Place`] of a process that is part of a group.

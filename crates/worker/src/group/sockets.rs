@@ -29,7 +29,8 @@ pub struct Peer {
 }
 
 impl Peer {
-    fn of(socket: UnixStream) -> Option<Self> {
+    /// `None` if it belongs to another user.
+    pub fn of(socket: UnixStream) -> Option<Self> {
         let peer = peer_credentials(&socket).ok()?;
         is_own_user(peer.uid, Pid::from_raw(peer.pid)).then_some(Self { socket, pid: peer.pid as u32 })
     }
