@@ -38,7 +38,7 @@ After that entry, a version that has drifted in the meantime takes the job over.
 - Under `--save-every`, a lone voter that was contradicted gave up its unsaved steps, each time that the new version drifted. It can't replay there, so it now wins at once. Its own drift then goes unseen, as it does when it is alone.
 
 ## What is not done
-- A version's standing [outlives a stop](bugs/7710-one-stale-host-outvotes-a-restart.md).
+- A version that was required before a stop, and had not passed its trial, [is still unproved after it](bugs/7710-one-stale-host-outvotes-a-restart.md).
 - A new version can't mend an old one that [hangs](bugs/7702-hung-old-member-outlasts-a-new-version.md) or [sends NaN](bugs/7704-old-versions-nan-ends-the-mended-one.md), and [a spare has no say](bugs/7708-nan-on-trial-ends-a-job-of-one-member.md).
 - The simulator reads who has a vote from its first ledger. While a leader writes to a second one, a bad version behaves well, and so passes its trial. That fails 6 of the first 1,500 seeds of `--always bad-version`, such as 1307, and none with `--everyday`.
 - Hosts without `--program-version` are one version, and gain nothing.

@@ -44,7 +44,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Old members that hang outlast a new version](7702-hung-old-member-outlasts-a-new-version.md)
 - [An old version's NaN ends the mended version](7704-old-versions-nan-ends-the-mended-one.md)
 - [NaN on trial ends a job of one member](7708-nan-on-trial-ends-a-job-of-one-member.md)
-- [After a stop, one stale host outvotes the required version](7710-one-stale-host-outvotes-a-restart.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A signal handler or a thread changes the state while `apply` runs](change-while-apply-runs.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
@@ -547,6 +546,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A rollout never ended if the new worker got no samples](7701-rollout-never-tries-an-idle-worker.md)
 - [Two versions added up their evaluations](7705-two-versions-add-up-their-evaluations.md)
 - [A worker that knew of its drift evaluated its own state](7706-drifted-worker-evaluates-its-own-state.md)
+- [After a stop, one stale host outvotes the required version](7710-one-stale-host-outvotes-a-restart.md)
 - [An old ledger erased steps from the log of the loss](7801-old-ledger-erased-the-log-of-the-loss.md)
 - [A group in a rootless container could not meet](7802-group-in-a-container-could-not-meet.md)
 - [A word in a path ended the wait for a bucket](7803-word-in-a-path-ended-the-wait-for-a-bucket.md)

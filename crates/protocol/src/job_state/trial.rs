@@ -9,6 +9,7 @@
 //! | a result is disputed | Every trial begins again. |
 //! | a step is agreed without a version | That version is no longer proved. |
 //! | the leader gives up waiting for a voter | No version is proved, and every member counts as a newcomer. |
+//! | a version is required while the job rests | That one alone is proved, since the program before it has ended. |
 //! | a step is agreed while none is proved | Its members' versions are, except a required one, which must pass its trial to replace any host. |
 
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ use super::JobState;
 use crate::electorate::Electorate;
 use crate::membership::{HostMembers, Proposal};
 use crate::rollout::Version;
-use crate::{AttemptId, WorkerId};
+use crate::{AttemptId, Step, WorkerId};
 
 /// A wrong program shows in its first steps, by a crash, a mismatch or a drift.
 const TRIAL_STEPS: u8 = 10;
@@ -54,12 +55,21 @@ impl JobState {
         }
     }
 
+    /// Whether the job has no members and a snapshot of its last step, as after a stop or the end of its program.
+    fn rests(&self) -> bool {
+        let is_saved = self.commit.snapshot.as_ref().is_some_and(|snapshot| snapshot.step == self.agreed);
+        self.membership.is_empty() && self.agreed > Step(0) && is_saved
+    }
+
     /// The membership has changed by this proposal.
     pub(super) fn begin_trials(&mut self, proposal: &Proposal) {
         if proposal.ends_standing {
             self.standing.proved.clear();
             // No voter may have compared their last result.
             self.newcomers.extend(self.membership.workers());
+        }
+        if let Some(rollout) = proposal.rollout.as_ref().filter(|_| self.rests()) {
+            self.standing.proved = vec![Version::of(Some(&rollout.version))];
         }
         let unproved = proposal.join.iter().filter(|crew| self.needs_trial(crew.host.version));
         let joiners = Vec::from_iter(unproved.flat_map(HostMembers::workers));
