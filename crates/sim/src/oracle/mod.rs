@@ -32,7 +32,7 @@ use instep_protocol::local::AttemptStart;
 use instep_protocol::mismatch::Mismatch;
 use instep_protocol::piece::ObjectName;
 use instep_protocol::saved::Manifest;
-use instep_protocol::{AttemptId, Epoch, HostId, JobId, Step, WorkerId};
+use instep_protocol::{AttemptId, DiskId, Epoch, JobId, Step, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::copies::Copies;
@@ -104,8 +104,10 @@ pub struct Oracle {
     pub steps_given_up: u64,
     /// A worker's state has indeed been wrong three times, so its host gives it up.
     pub has_given_a_worker_up: bool,
-    /// The hosts with a worker that has found a further replay wrong, and for which no lone member has replayed since.
-    pub objectors: BTreeSet<HostId>,
+    /// The disks of the hosts with a worker that has found a further replay wrong, and for which no lone member has replayed since.
+    pub objectors: BTreeSet<DiskId>,
+    /// Those for which one has replayed, each with the first of the steps that were taken alone.
+    answered_objections: BTreeSet<(DiskId, Step)>,
     /// The steps that some worker has indeed applied wrongly.
     pub wrongly_applied: BTreeSet<Step>,
     /// The job has two histories, for this reason that no design could have avoided.

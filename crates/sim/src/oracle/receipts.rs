@@ -363,8 +363,7 @@ impl Oracle {
                 // An unlogged step that only a replay could judge is given up, once every worker has dropped it.
                 || (self.unlogged.contains(had.attempt) && self.records.has_undecided_result(had.attempt))
                 || (self.is_disputed(had) && (took_part || self.take_disputed_result(now, worker, had.attempt)))
-                // A member that has taken its last step alone replays for a host on which two replays have failed.
-                || (took_part && members == 1 && self.objectors.pop_first().is_some());
+                || (took_part && members == 1 && self.take_objection(had.attempt));
             demand!(
                 has_cause,
                 Progress as NeedlessReload,
@@ -401,6 +400,14 @@ impl Oracle {
         self.report(now, position, storage)?;
         // The state is that of its own history, as was just found.
         if self.fork.is_some() && !self.is_in_log(position) { Ok(()) } else { self.loads(worker, step, state) }
+    }
+
+    /// A member that was left alone replays for a host on which two replays have failed. That excuses one load for each
+    /// disk, until the job has had two members again.
+    fn take_objection(&mut self, attempt: AttemptId) -> bool {
+        let Some(first) = self.records.first_lone_step(attempt) else { return false };
+        let disk = self.objectors.iter().copied().find(|disk| self.answered_objections.insert((*disk, first)));
+        disk.is_some_and(|disk| self.objectors.remove(&disk))
     }
 
     /// A worker is handed a receipt.

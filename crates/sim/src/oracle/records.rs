@@ -70,6 +70,10 @@ pub struct Records {
     landings: Vec<Landing>,
     takeovers: FxHashMap<Ballot, Takeover>,
     origins: FxHashMap<AttemptId, Origin>,
+    /// For each job, the next step when it last had several members.
+    last_with_several: FxHashMap<JobId, Step>,
+    /// The same, as it last was while an attempt was the newest and the job had one member at most.
+    first_lone_steps: FxHashMap<AttemptId, Step>,
     /// The members of each attempt that have no vote.
     pub non_voters: FxHashSet<(AttemptId, WorkerId)>,
     /// The attempts that a ledger has had as agreed.
@@ -176,6 +180,11 @@ impl Records {
             let origin = Origin { job, ballot: state.commit.ballot(), parent: state.last_agreed };
             self.origins.entry(state.attempt).or_insert(origin);
             self.agreed.insert(state.last_agreed);
+            if state.membership.len() >= 2 {
+                self.last_with_several.insert(job, state.agreed.next());
+            } else if let Some(first) = self.last_with_several.get(&job) {
+                self.first_lone_steps.insert(state.last_agreed, *first);
+            }
             let non_voters = state.trials.keys().filter(|worker| !crate::ledger::has_vote(state, **worker));
             self.non_voters.extend(non_voters.map(|worker| (state.attempt, *worker)));
             let has_hash = state.commit.result_hash.is_some_and(|saved| saved.attempt == state.last_agreed);
@@ -238,6 +247,11 @@ impl Records {
 
     pub fn admitted_without_hash_at(&self, attempt: AttemptId, worker: WorkerId) -> Option<Time> {
         self.unhashed_admissions.get(&(attempt, worker)).copied()
+    }
+
+    /// `None` if the job had never had two members.
+    pub fn first_lone_step(&self, attempt: AttemptId) -> Option<Step> {
+        self.first_lone_steps.get(&attempt).copied()
     }
 
     pub fn origin(&self, attempt: AttemptId) -> Origin {
