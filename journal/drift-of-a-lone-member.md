@@ -19,7 +19,8 @@ The room is that of a learner's hold, 512 MiB or six states, and at most 1,024 s
 The first version had a host say that its worker had failed two replays, for as long as that worker had taken no step. In 2 of 400 seeds of `--always save-every`, such a worker had long since passed, and a later lone member replayed for nothing. Now only a new failure counts.
 In one seed of 4,000, the order came after another worker had taken the member's place, so it now names its worker.
 That version also bounded the log only in bytes, and the simulator's oracle found a snapshot that was 2,066 steps old.
+The hold was at first the same in every store, and [filled a bucket with a quota](bugs/7703-lone-members-log-fills-the-store.md). Now a store must say how much room it has.
 
 ## What is left
-A snapshot that is needed is still taken: when the member leaves or ends its loop, for a kept step or a repair, when the log can't keep up, and when the room is used up. A drift before it then becomes the model, unless a joiner has replayed it.
+A snapshot that is needed is still taken: when the member leaves or ends its loop, for a kept step or a repair, when the log can't keep up, and when the room is used up. In a bucket, under `--save snapshots` and without a store, [the steps are not held for a joiner](bugs/7707-lone-drift-in-other-modes.md). A drift before a snapshot then becomes the model, unless a joiner has replayed it.
 That can't be ended without a second computation. The job would have to wait for another host, or have the member replay, and a job of one worker has the same limit.

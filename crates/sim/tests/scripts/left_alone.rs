@@ -65,3 +65,16 @@ fn it_replays_once_for_a_joiner_that_keeps_failing_and_then_goes_on() {
         });
     }
 }
+
+#[test]
+fn a_store_that_hides_its_free_room_gets_the_usual_snapshots() {
+    for save in WAYS_OF_SAVING {
+        setup(save).play(|job| {
+            job.kill_host(1);
+            job.run_until_members(1);
+            job.run_for(secs(2));
+            let snapshot = job.snapshot();
+            job.expect_within(secs(10), "there is a new snapshot", |job| job.snapshot() > snapshot);
+        });
+    }
+}

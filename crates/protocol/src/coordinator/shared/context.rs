@@ -81,7 +81,12 @@ impl Context {
 
     /// The interval at which snapshots commit steps in place of a log, if they do so now.
     pub fn save_interval(&self) -> Option<Duration> {
-        self.usual_save_interval().filter(|_| !self.job.holds_lone_steps())
+        self.usual_save_interval().filter(|_| !self.holds_lone_steps())
+    }
+
+    /// Whether a lone member's steps stay in the log. Only a snapshot frees them, so the room for that must be sure.
+    pub fn holds_lone_steps(&self) -> bool {
+        (self.config.store.is_none() || self.room.is_known()) && self.job.has_few_lone_steps()
     }
 
     /// `--save-every`, while the job has a store.

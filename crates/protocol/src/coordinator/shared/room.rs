@@ -105,6 +105,11 @@ impl Room {
         self.is_learner_awaited
     }
 
+    /// Whether steps leave the room for a snapshot, since the store says how much is free.
+    pub fn is_known(&self) -> bool {
+        self.free.is_some()
+    }
+
     pub fn is_full(&self, now: Time) -> bool {
         self.refused_at.is_some_and(|at| now.saturating_sub(at) < FULL_FOR)
     }

@@ -251,7 +251,7 @@ impl Snapshots {
             || age >= GREATEST_AGE
             || protection.log_description >= USUAL_LOG_DESCRIPTION
             || cx.job.commit.log_since_snapshot().count() >= USUAL_SEGMENTS;
-        let is_put_off = cx.job.holds_lone_steps()
+        let is_put_off = cx.holds_lone_steps()
             && cx.job.commit.snapshot.as_ref().is_some_and(|it| cx.job.agreed.0.saturating_sub(it.step.0) < HELD_STEPS)
             && protection.log_description < HELD_LOG_DESCRIPTION;
         // One that was given up is still due.
