@@ -16,6 +16,7 @@ Nothing new is saved: a step is overtaken if the recorded policy wants it, and i
 
 ## When steps still wait
 A whole copy is not free. Among 64 hosts each usually copies a twentieth of the state, and such a fleet's snapshot is quick. So the hosts make whole copies only if the last snapshot took longer than a step and a copy at 2 GB/s.
+Of the job's first snapshot, which one host saves while the others start, 1.5 s don't count.
 A new leader has no such time yet, so its first kept step may wait. So does one after a snapshot that needed a second try: that is the sign of [hosts that don't outlive a snapshot](bugs/2502-preemptions-during-a-kept-step.md), and while the job waits, joiners can carry the state on.
 
 A fleet without a store always waits, and so does a step that only `instep keep` has asked for. The window is unchanged, so with a log, steps go on for 10 s or six large steps at most.

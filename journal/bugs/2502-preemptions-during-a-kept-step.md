@@ -26,6 +26,10 @@ This is the step that four simulated hosts reached in 300 s from step 19, with a
 **Cost.** Each such admission makes the waiting step run again. Without a store, or under a new leader, a snapshot still begins anew.
 Donors hold two copies of that frozen state, if `--memory` allows it.
 
+**Overtaking made it slower.** The scenario's kept step was [overtaken](../overtaking-a-kept-step.md) whenever the job's first snapshot had taken longer than a step of 0.1 s, which reading puts back made usual.
+No joiner was then admitted, all four members were lost, and a new leader began the snapshot again 12 s later. The job got past the step after about 42 s.
+One host saves the first snapshot while the others start, so 1.5 s of its time no longer count as a sign of a slow store. A job that is overtaken for a good reason still pays those seconds if all of its members are lost.
+
 **Not a matter of kept steps.** The first attempt's script also had four hosts without a store, with disks of 1 GiB/s, at that size and rate of losses. That job stands still without `--keep-every` too, since its disks go faster than they take copies, so the case has a script of its own, which is expected to fail. Eight hosts go on either way.
 
 **Test.** Scenario 2502 in tests/attacks, and the scripts with churn in `crates/sim/tests/scripts/owed_steps.rs`.

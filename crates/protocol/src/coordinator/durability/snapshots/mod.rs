@@ -55,6 +55,8 @@ const BREATHER: Duration = ms(200);
 const TRIMMING: Duration = ms(3_000);
 /// The longest that the last snapshot waits for workers that are still replaying, so that they can be compared.
 const GATHERING: Duration = ms(3_000);
+/// So much of the first snapshot's time says nothing of later ones, since one host saves it while the others start.
+const START_UP: Duration = ms(1_500);
 /// How often a snapshot is looked at while nothing is reported of it.
 const REVIEW_EVERY: Duration = ms(50);
 /// Snapshots count as failing after this many were given up in a row, or once writes have failed for this long.
@@ -542,7 +544,8 @@ impl Snapshots {
         }
         let recorded = cx.job.commit.snapshot.as_ref().map(|snapshot| snapshot.step);
         if self.taking_id() == cx.job.commit.snapshot_id() {
-            self.first_try_took = (self.failures == 0).then(|| cx.since(self.began));
+            let start_up = if cx.committed.snapshot.is_none() { START_UP } else { Duration::ZERO };
+            self.first_try_took = (self.failures == 0).then(|| cx.since(self.began).saturating_sub(start_up));
         }
         // Another may have been ordered while the record was on its way. It is of use only if its step is later.
         if self.step() <= recorded {
