@@ -36,4 +36,6 @@ We measured that workload with 4 hosts of one worker, for 20 s and without fault
 | 0.3.0 | 0.86, 0.82 and 0.79 s | 2.1, 1.6 and 1.3 s | 0.48, 0.50 and 0.56 |
 | with the reads | 1.22, 1.14 and 1.08 s | 2.6, 2.2 and 2.3 s | 0.51, 0.48 and 0.59 |
 
+Commit records are [not read back](bugs/7709-commit-record-is-not-read-back.md).
+
 The simulator doesn't model the read, so there the store can still damage an object unseen, and the scrub's rules stay tested.
