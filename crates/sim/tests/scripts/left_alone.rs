@@ -12,7 +12,10 @@ fn setup(save: SaveMode) -> Setup {
     Setup { state_bytes: 64, steady: true, fixed_pace: true, timings: 2, ..setup }
 }
 
+/// The store has ample room and says so, as a directory does.
 fn leave_one_alone(job: &mut Script) {
+    job.limit_store(1 << 50, true);
+    job.run_for(secs(65));
     job.kill_host(1);
     job.run_until_members(1);
     job.run_for(secs(2));
@@ -59,6 +62,19 @@ fn it_replays_once_for_a_joiner_that_keeps_failing_and_then_goes_on() {
             job.run_until_members(2);
             job.run_steps(10);
             assert_eq!(job.ledger().history.iter().filter(|it| it.reason.contains("replays them itself")).count(), 1);
+        });
+    }
+}
+
+#[test]
+fn a_store_that_hides_its_free_room_gets_the_usual_snapshots() {
+    for save in WAYS_OF_SAVING {
+        setup(save).play(|job| {
+            job.kill_host(1);
+            job.run_until_members(1);
+            job.run_for(secs(2));
+            let snapshot = job.snapshot();
+            job.expect_within(secs(10), "there is a new snapshot", |job| job.snapshot() > snapshot);
         });
     }
 }
