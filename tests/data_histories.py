@@ -17,6 +17,7 @@ from instep.data import Shards, mix
 
 APART, SHARDS = 10**12, 4
 """The items of a set are numbers from its own multiple of the first."""
+LATE_REFUSALS = "this worker's mix has other sets or weights before", "the job reads its data through a mix"
 
 
 def make_set(described, batch):
@@ -60,7 +61,7 @@ def worker(programs, until, start, is_killed=False):
                 skipped = [it for it in skipped if it >= program["run_began"]]
                 pairs = [*zip(step.samples, items, strict=True)]
                 pairs += [(it, data[sampler.index(it) if sampler else it]) for it in skipped]
-                log("items", step=step.number, end=receipt.cursor.next, pairs=pairs)
+                log("items", step=step.number, end=receipt.cursor.next, pairs=pairs, is_stale="is_stale" in program)
                 if is_killed and step.number == until:
                     raise Killed
 
@@ -191,18 +192,23 @@ class History:
         """One or two of three have the program from before the new weights."""
         stale = self.as_a_mix(self.program) if self.program["weights"] else self.program
         new = self.with_weights(position := self.end + self.draw.randrange(3 * stale["batch"]))
+        stale = stale | {"is_stale": True}
         programs = [each | {"run_began": self.end} for each in (stale, new, self.draw.choice([stale, new]))]
         self.draw.shuffle(programs)
         args = {"programs": programs, "until": self.step + 5, "start": self.start}
         options = {"dir": self.cluster.dir / self.folder, "min_workers": 3, "patience": 600, "restarts": 0}
         host = self.cluster.host(worker, 3, args, **options)
         wait_until(lambda: "StateMismatch" in host.output() or not host.running, "a refusal", 120)
-        # In a smaller step, a stale member may have no samples, and then reads nothing.
-        assert "StateMismatch" in host.output() or (stale["batch"] < 6 and host.wait() == 0), self.story
+        # In a smaller step, a stale member may have no samples. It is then refused once it has some, if ever.
+        may_idle = stale["batch"] < 6
+        texts = ["this worker lacks them", *(LATE_REFUSALS if may_idle else ())]
+        assert any(text in host.output() for text in texts) or (may_idle and host.wait() == 0), self.story
         wait_until(lambda: sum(it.step > self.step for it in self.cluster.events("items")) % 3 == 0, "all notes")
         host.kill()
+        notes = [it for it in self.cluster.events("items") if it.step > self.step and it.is_stale]
+        assert all(at < position for it in notes for at, _ in it.pairs), f"a stale member has stayed: {self.story}"
         self.note(new)
-        assert self.end <= position or stale["batch"] < 6, f"a stale member with samples has stayed: {self.story}"
+        assert self.end <= position or may_idle, self.story
         self.go(new)
 
     def go(

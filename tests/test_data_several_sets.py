@@ -24,13 +24,13 @@ def used(cluster):
     return sorted(tuple(item) for each in cluster.events("items") for item in each.items)
 
 
-def in_turns(until, sizes, turns="01", is_copied=False):
+def in_turns(until, sizes, turns="01", is_copied=False, states=True):
     """Each step reads one of the sets. A job that reads copies saves no order, like one of an earlier release."""
     sets = [list(shards(size)) if is_copied else shards(size) for size in sizes]
     turns *= 24
     with instep.join({}, id, global_batch=4) as job:
         for step in job.steps(until):
-            if not is_copied:
+            if states and not is_copied:
                 step.use(*sets)
             turn = turns[step.number - 1]
             start = 4 * turns[: step.number - 1].count(turn)
@@ -52,7 +52,14 @@ def test_in_an_older_job_sets_that_differ_only_in_their_sizes_keep_their_items(c
     assert used(cluster) == each_once(2)
 
 
-def test_in_an_older_job_a_set_that_no_step_reads_keeps_its_sizes_too(cluster):
+def test_in_an_older_job_a_set_may_get_other_sizes_beside_one_that_no_step_reads(cluster):
+    run(cluster, in_turns, until=2, sizes=(4, 2), turns="0", is_copied=True)
+    for until, sizes in (3, (4, 2)), (4, (4, 6)), (5, (2, 2)), (6, (8, 2)):
+        run(cluster, in_turns, until=until, sizes=sizes, turns="0", states=False)
+    assert used(cluster) == each_once(1)
+
+
+def test_in_an_older_job_a_stated_set_that_no_step_reads_keeps_its_sizes_too(cluster):
     run(cluster, in_turns, until=2, sizes=(4, 2), turns="0", is_copied=True)
     run(cluster, in_turns, until=3, sizes=(4, 2), turns="0")
     for sizes in (2, 2), (4, 6), (8, 2):
@@ -132,7 +139,8 @@ def test_other_data_are_refused_also_where_a_pass_ends_and_the_hint_gives_them_a
     """In the last case, less than a batch of the first pass is left."""
 
     def program(seed, until, begins_at=None):
-        data = Shards([size], lambda _, start: range(start, size), global_batch=6, seed=seed, begins_at=begins_at)
+        options = {"global_batch": 6, "micro_batch": 2, "seed": seed, "begins_at": begins_at}
+        data = Shards([size], lambda _, start: range(start, size), **options)
         with instep.join({}, id, global_batch=2) as job:
             for step in job.steps(until):
                 items = [(seed, data[it if begins_at else it - first * seed]) for it in step.samples]
@@ -143,5 +151,5 @@ def test_other_data_are_refused_also_where_a_pass_ends_and_the_hint_gives_them_a
     with pytest.raises(instep.StateMismatch, match=f"pass begins_at={first} to the new data set"):
         run(cluster, program, seed=1, until=(first + size) // 2)
     run(cluster, program, seed=1, until=(first + size) // 2, begins_at=first)
-    items = used(cluster)
-    assert len(set(items)) == len(items) == first + size and items[first:] == each_once(2, size)[size:]
+    missed = [(0, 4), (0, 5)] if first < size else []
+    assert used(cluster) == [item for item in each_once(2, size) if item not in missed]
