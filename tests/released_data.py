@@ -100,6 +100,14 @@ def samplers_of_both_kinds(run):
                 run.by_sampler(numbers(0), end)
 
 
+def mixes_in_turns(run):
+    """Each has one more turn after the upgrade. Later ones go on where those stop, and 0.3.0 skipped items there."""
+    mixes = mix([numbers(0), numbers(1)]), mix([numbers(2), numbers(3)])
+    with run.join():
+        for turn, end in enumerate([4, 10, 18, LAST]):
+            run.by_sampler(mixes[turn % 2], end)
+
+
 def shuffled_from_outside(run):
     with run.join() as job:
         run.by_sampler(data := numbers(0), sampler=instep.torch.Sampler(job, len(data)))
@@ -207,6 +215,7 @@ PROGRAMS = [
     samplers_in_turns,
     diloco,
     samplers_of_both_kinds,
+    mixes_in_turns,
     shuffled_from_outside,
     mix_with_a_growing_batch,
     sampler_of_a_mix,

@@ -455,3 +455,43 @@ def test_a_loop_on_its_own_arrays_says_that_its_held_out_set_is_not_the_jobs(clu
     for until in 5, 9:
         run(cluster, program, until=until, seed=until, states=True)
     assert list(trained(cluster)) == list(range(36))
+
+
+def by_sampler(job, data, until, **keywords):
+    sampler = data.sampler(job, **keywords)
+    for step, items in sampler.steps(DataLoader(data, batch_sampler=sampler, collate_fn=list), until):
+        take(step, items)
+
+
+def test_a_run_that_leaves_out_finished_epochs_is_told_to_make_their_sets(cluster):
+    def program(until, makes_all=False):
+        with join() as job:
+            for epoch in range(2):
+                data = numbers(epoch) if makes_all else None
+                if job.applied < 7 * (epoch + 1) <= until:
+                    by_sampler(job, data or numbers(epoch), 7 * (epoch + 1))
+
+    run(cluster, program, until=7)
+    with pytest.raises(instep.StateMismatch, match="make the sets of finished epochs too"):
+        run(cluster, program, until=14)
+    run(cluster, program, until=14, makes_all=True)
+    assert_whole_passes(trained(cluster).values(), 0, 1)
+
+
+@pytest.mark.parametrize("of_sets, of_sampler", [(44, 20), (None, 0)])
+def test_a_mix_that_took_over_before_a_checkpoint_is_refused_and_its_hints_work(cluster, of_sets, of_sampler):
+    def make(begins_at):
+        return mix([numbers(number, begins_at=begins_at) for number in range(2)])
+
+    def program(of_sets, of_sampler):
+        with join(start_step=11) as job:
+            by_sampler(job, make(of_sets), 30, begins_at=of_sampler)
+
+    counted_from_zero = {position: make(None)[position] for position in range(44, 120)}
+    with pytest.raises(instep.UsageError, match=r"begins_at=44 to each set(.|\n)*begins_at=0 to its sampler"):
+        run(cluster, program, of_sets=None, of_sampler=20)
+    run(cluster, program, of_sets=of_sets, of_sampler=of_sampler)
+    if of_sets:
+        assert_whole_passes(trained(cluster).values(), 0, 1)
+    else:
+        assert trained(cluster) == counted_from_zero

@@ -41,12 +41,24 @@ def test_each_goes_on_with_the_items_of_the_release(cluster, ending):
                 with pytest.raises(instep.StateMismatch, match="trained twice"):
                     items_of(cluster, other, copy(name, f"{name}, {other.__name__}"), LAST)
 
+    with pytest.raises(instep.StateMismatch, match="pass begins_at=56 to that set"):
+        items_of(cluster, left_set_in_a_mix, folder := copy("begins_at", "left"), LAST, is_upgraded=True)
+    items = items_of(cluster, lambda run: left_set_in_a_mix(run, 56), folder, LAST, is_upgraded=True)
+    assert sorted([item for item in items if item < 100][:35]) == sorted(numbers(0))
+
     items = released("samplers_in_turns")["before"]
     items = items[: 4 * released_data.FIRST] + items[4 * released_data.FIRST + 4 :][: 4 * (SAVED - released_data.FIRST)]
     items += items_of(cluster, into_a_mix, copy("samplers_in_turns", "mixed"), LAST)
     for number in 0, 1:
         own = [item for item in items if item // 100 == number]
         assert sorted(own[: len(numbers(number))]) == sorted(numbers(number))
+
+
+def left_set_in_a_mix(run, begins_at=None):
+    """0.3.0 has gone from the second of these to the first."""
+    data = mix([numbers(1, begins_at=24), numbers(0, begins_at=begins_at)], {0: [1, 0], 56: [1, 1]})
+    with run.join():
+        run.by_index(data.__getitem__, states=[data])
 
 
 def other_shards(run):

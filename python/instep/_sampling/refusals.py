@@ -54,7 +54,8 @@ def other_data(plan: Plan, span: Span, position: int) -> NoReturn:
         "hint: give every worker and every run the same data, and sort any list of files. To change the data on "
         f"purpose, pass begins_at={position} to the new data set, in this run and all later ones. It then begins a "
         "pass with this step, and takes the job's positions. If the program goes from one to the other by itself, as "
-        "with a set for each file, make them all before its loop, and begin each step with step.use(*sets)"
+        "with a set for each file, make them all before its loop, and begin each step with step.use(*sets). With a "
+        "sampler for each, it is enough to make the sets of finished epochs too"
     )
 
 
@@ -89,7 +90,8 @@ def in_mid_pass(source: Source, position: int, *, is_known: bool) -> NoReturn:
 
 def place_is_unknown(source: Source, position: int) -> NoReturn:
     refuse(
-        f"the program has read {described(source)} at positions of its own, so a mix can't go on where that stopped\n"
+        f"the program has read {described(source)} at positions of its own, or has left it under 0.3.0, so a mix "
+        "can't go on where that stopped\n"
         f"hint: pass begins_at={position} to that set and to any new one with a weight at that position, in this run "
         "and all later ones, and call step.use(data) before a step reads the mix. Each then begins a pass"
     )
@@ -156,6 +158,16 @@ def unseen_sampler(sampler: object) -> NoReturn:
         "hint: give every sampler begins_at=, the position at which its first pass began. That is 0 for a "
         'program\'s first sampler, and "next" for one that has had no step yet. If others have had turns '
         "since, give the number of their samples as missed=",
+        UsageError,
+    )
+
+
+def unseen_mix(source: Source, position: int) -> NoReturn:
+    refuse(
+        f"the job has not seen where {described(source)} stood when its mix took over, {HARM}\n"
+        "hint: begin the job with `instep fork`, which keeps the places, and not with start_step. Or pass "
+        f"begins_at={position} to each set of the mix, which then begins a pass. If the weights say what the job has "
+        "read from position 0 on, or the mix began under 0.3.0, pass begins_at=0 to its sampler",
         UsageError,
     )
 

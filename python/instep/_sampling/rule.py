@@ -14,7 +14,7 @@ from .._state.data_orders import Source, offset_of_passes
 from .._state.data_plan import ENDLESS, Change, JobStage, Name, Part, Plan
 from . import refusals
 from .board import made
-from .schedules import Span, Statement, Turn
+from .schedules import Schedule, Span, Statement, Turn
 
 
 @dataclass(frozen=True)
@@ -97,6 +97,9 @@ def _entering(plan: Plan, span: Span, statement: Statement, attempt: Attempt, *,
     known, at_since, at_start = plan.places_at(since), span.places_at(since), span.places_at(span.start)
     # A mix that 0.3.0 has read goes on at the positions that its weights give.
     is_released = span.digest in plan.orders.by_identity
+    is_first = plan.stage is None and attempt.may_be_in_mid_pass
+    data = statement.data_at(since)
+    assert data
     parts = []
     for (name, source), weight, drawn in zip(span.sources.items(), span.weights, span.drawn, strict=True):
         if not (weight or drawn):
@@ -110,12 +113,31 @@ def _entering(plan: Plan, span: Span, statement: Statement, attempt: Attempt, *,
             own = _first_of_sampler(source, statement.turn, attempt)
         elif weight and source.begins_at > since:
             refusals.early_in_a_mix(source, since)
-        elif weight and name in known and attempt.is_at_jobs_positions:
+        elif weight and attempt.is_at_jobs_positions and (name in known or _was_left(plan, data, name, since)):
             refusals.place_is_unknown(source, attempt.dealt)
-        elif takes_over and not is_released and (plan.stage or not attempt.may_be_in_mid_pass):
+        elif is_first and not is_released:
+            own -= _drawn_before_it_began(data, name, statement.turn, since)
+        elif takes_over and not is_released:
             own += -own % source.size
         parts.append(Part(name, weight, own - at_since[name] + at_start[name]))
     return JobStage(span.key, span.start, since, tuple(parts))
+
+
+def _was_left(plan: Plan, mix: Schedule, name: Name, position: int) -> bool:
+    """For a set without a place. Whether 0.3.0 has left it in mid-pass, and has not read it through this mix."""
+    orders = plan.orders.by_identity
+    if name.twin or all(order.is_finished or not order.passes for order in orders.get(name.identity, ())):
+        return False
+    return not any(span.start <= position and span.digest in orders and name in span.weighted for span in mix.spans)
+
+
+def _drawn_before_it_began(mix: Schedule, name: Name, turn: Turn | None, position: int) -> int:
+    """For a job's first data, which may go on from a checkpoint. A set has given nothing before its `begins_at`."""
+    source = mix.sources[name]
+    if source.begins_at < 0 and turn and 0 < (turn.begins_at or 0) < position:
+        refusals.unseen_mix(source, position)
+    span = mix.at(beginning := min(source.begins_at, position))
+    return span.places_at(beginning)[name] - source.origin if span else 0
 
 
 def _check_bare(plan: Plan, source: Source, own: int, jobs: int | None, attempt: Attempt) -> None:
@@ -142,13 +164,21 @@ def change_of(plan: Plan, statement: Statement, attempt: Attempt, converted: Ite
     stages = list(converted)
     stages += stages_of(plan.entering(stages[0]) if stages else plan, statement, attempt)
     beside = _beside(plan, statement, attempt)
-    after = plan.after(Change(tuple(stages), (), beside), attempt.end)
     stated = {name: source for data in statement.main for name, source in data.sources.items()}
     present = [*stages, *filter(None, [plan.stage])]
     main = {part.name: stated[part.name] for stage in present for part in stage.parts if part.name in stated}
     further = [source for data in statement.beside for source in data.sources.values()]
     sources = [*main.values(), *further]
-    return Change(tuple(stages), _sizes(plan, after, sources), beside, _items(plan, sources, attempt))
+    change = Change(tuple(stages), beside=beside, paired=_paired(plan, main.values(), further))
+    sizes = _sizes(plan, plan.after(change, attempt.end), sources)
+    return change._replace(sources=sizes, items=_items(plan, sources, attempt))
+
+
+def _paired(plan: Plan, main: Iterable[Source], further: list[Source]) -> tuple[int, ...]:
+    """Sets of one length may belong together row by row, so none may get another order alone."""
+    lengths = {source.size for source in further}
+    orders = {each.identity: plan.orders.find(each.identity, each.sizes) for each in main if each.size in lengths}
+    return tuple(identity for identity, order in orders.items() if not order or order.passes < ENDLESS)
 
 
 def _items(plan: Plan, sources: list[Source], attempt: Attempt) -> tuple[tuple[int, int], ...]:

@@ -41,6 +41,8 @@ class DataWatch:
         self.released_place: Callable[[Sampled], SamplersPlace | None] = lambda _: None
         self.has_a_shuffle = self.has_new_shuffle = False
         """Whether an `instep.torch.Sampler` has this step, and whether one takes over in it."""
+        self.follows_a_sampler = False
+        """Whether a sampler of `instep.data` has had the job's last step, perhaps in another process."""
         self._structure: Structure
         self._followed: Plan | None = None
         self._known = Plan()
@@ -258,7 +260,7 @@ class DataWatch:
         if (statement := self._stated(end, has_samples=self._has_samples(job))) is None:
             loop.has_read_nothing |= self._has_samples(job)
             # A loop that reads by position may skip a step. Any other that reads nothing has other data.
-            has_other_data = self.has_a_shuffle or made().has_a_sampler or not made().all
+            has_other_data = self.has_a_shuffle or self.follows_a_sampler or made().has_a_sampler or not made().all
             return Statement() if has_other_data and self._has_samples(job) else None, False
         reads = self._reads
         data = statement.data_at(self._samples[-1]) if self._samples else None

@@ -78,6 +78,8 @@ class Change(NamedTuple):
     """For each further data set or mix, its key and the identities of its sets. `None` if they stay."""
     items: tuple[tuple[int, int], ...] = ()
     """The identity and the `items` of each set for which the job lacks those."""
+    paired: tuple[int, ...] = ()
+    """The identities of the stage's sets that keep their batch sizes from now on, as the further data do."""
 
     def encoded(self) -> bytes:
         """It fills whole words of four bytes."""
@@ -86,9 +88,10 @@ class Change(NamedTuple):
 
     @staticmethod
     def decoded(text: bytes) -> "Change":
-        stages, sources, beside, items = json.loads(text) if text else Change()
+        stages, sources, beside, items, paired = json.loads(text) if text else Change()
         further = None if beside is None else tuple((key, tuple(sets)) for key, sets in beside)
-        return Change(tuple(map(_stage, stages)), tuple(map(Source._make, sources)), further, _pairs(items))
+        rest = further, _pairs(items), tuple(paired)
+        return Change(tuple(map(_stage, stages)), tuple(map(Source._make, sources)), *rest)
 
 
 @dataclass(frozen=True, eq=False)
@@ -149,6 +152,7 @@ class Plan:
             waiting = plan.waiting | {Name(identity, 0): None for identity in identities}
             plan = replace(plan, waiting=waiting, beside=tuple(key for key, _ in change.beside))
             plan = plan._with_passes(dict.fromkeys(identities, ENDLESS))
+        plan = plan._with_passes(dict.fromkeys(change.paired, ENDLESS))
         if change.items:
             plan = replace(plan, items=plan.items + change.items)
         if is_by_hand and plan.stage and not plan.stage.is_by_hand:
