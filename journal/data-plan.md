@@ -31,7 +31,7 @@ It then submits an empty tensor whose shape has a digest of the change, and the 
 | calls `step.use(data, ...)` | The first, then any set with `begins_at` from that position on. The others are compared, and the program deals their positions. |
 | neither | The one set or mix that its first step reads, and any set whose `begins_at` the job then reaches. |
 
-The last row is a default, and is fixed for the loop. A loop whose first step reads nothing can later go on only with the job's own data, and leaves the plan as it is, unless its program has samplers, or one has had the job's last step: their sets then wait. A step that reads other data gets `UsageError`, which names `step.use`. The exception is data that the step itself makes, such as a held-out set.
+The last row is a default, and is fixed for the loop. A loop whose first step reads nothing can later go on only with the job's own data, and leaves the plan as it is, unless a sampler has had the last step of the job's stage, which then waits. A step that reads other data gets `UsageError`, which names `step.use`. The exception is data that the step itself makes, such as a held-out set.
 
 Reads can refute a statement in two ways. A step that reads its samples from other data than it names is refused. And data may be read elsewhere than at the job's positions, which shows when a worker's first and last sample are not among the reads. The stage is then *by hand*, as under a shuffle. The job still compares those data, but doesn't know where their passes end. So they keep their batch sizes, and can't go into a mix without a new pass. A mix whose weights change is refused there.
 
@@ -82,7 +82,7 @@ The processor time of the loop's thread for a step of four items that does nothi
 | a mix of 5,000 stages | 36 ms | 0.7 ms |
 | 200 sets, of which a step reads one | 0.55 ms | 1.15 ms, with `step.use` |
 
-A step sends 16 bytes in place of 12,296. The package is no smaller than before, since the old reports stay for replays.
+A step sends 32 bytes in place of 12,296. The package is no smaller than before, since the old reports stay for replays.
 
 ## What is left
 - A job's first data may begin in mid-pass by bare positions, if its process was started at that very step. A job that read the same set under 0.2.0 has the same state.

@@ -495,3 +495,37 @@ def test_a_mix_that_took_over_before_a_checkpoint_is_refused_and_its_hints_work(
         assert_whole_passes(trained(cluster).values(), 0, 1)
     else:
         assert trained(cluster) == counted_from_zero
+
+
+def test_a_mix_is_not_moved_away_from_one_beside_it(cluster):
+    def make(number, first, begins_at):
+        def read(shard, start):
+            return range(first + 7 * shard + start, first + 7 * shard + 7)
+
+        return Shards([7] * 4, read, window=3, seed=number, begins_at=begins_at, _content=first + 1)
+
+    def program(begins_at):
+        inputs, targets = (mix([make(it, 100 * it + first, begins_at) for it in range(2)]) for first in (0, 1000))
+        with join() as job:
+            by_sampler(job, make(0, 0, None), 3)
+            for step in job.steps(20):
+                step.use(inputs, targets)
+                take(step, [targets[position] - inputs[position] for position in step.samples])
+
+    with pytest.raises(instep.StateMismatch, match="pass begins_at=12 to the sets of both mixes"):
+        run(cluster, program, begins_at=None)
+    run(cluster, program, begins_at=12)
+    assert list(trained(cluster).values())[12:] == [1000] * 68
+
+
+def test_a_set_with_other_items_takes_a_place_only_between_passes_or_with_a_seed(cluster):
+    def program(seed):
+        with join() as job:
+            for number, until, its_seed in (0, 7, 0), (1, 10, 0), (2, 17, seed):
+                by_sampler(job, numbers(number, seed=its_seed, _items=number + 1), until)
+            by_sampler(job, numbers(1, seed=0, _items=2), 21)
+
+    with pytest.raises(instep.StateMismatch, match="give this set a seed of its own"):
+        run(cluster, program, seed=0)
+    run(cluster, program, seed=1)
+    assert_whole_passes(trained(cluster).values(), 0, 1, 2)

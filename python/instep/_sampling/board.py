@@ -161,10 +161,6 @@ class Made:
             self.with_beginning += [data] * (data.begins_at is not None)
             self._mixed.update(data.sources.values() if data.is_mix else ())
 
-    @property
-    def has_a_sampler(self) -> bool:
-        return bool(self._sampled)
-
     def note_sampler(self, data: Schedule) -> None:
         self._sampled.add(data.row)
 

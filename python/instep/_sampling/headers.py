@@ -11,7 +11,7 @@ HEADER = "instep::data plan"
 """It is empty, and its shape is a `Header`. So members that differ get a mismatch, which shows each group's."""
 CHANGE = f"{HEADER}, change"
 REACH = f"{HEADER}, reach"
-"""The position after the step's last, and whether any member reads at positions of its own."""
+"""The position after the step's last, and whether any member reads by hand, has stated data, and has a sampler."""
 _ON_TRIAL = " (on trial)"
 """It ends the label of a group in which nobody has a vote."""
 

@@ -47,6 +47,7 @@ def other_data(plan: Plan, span: Span, position: int) -> NoReturn:
         refuse(
             f"the job reads its data through a mix, and this worker reads one of its sets alone, {HARM}\n"
             f"hint: keep the mix. To go on with one set, give the others a weight of 0 from position {position} on"
+            + ("" if plan.stage.parts else ". If 0.3.0 has only evaluated that mix, make it once before the loop")
         )
     refuse(
         f"this worker reads {described(source)}, but the job has trained on {_jobs(plan, plan.stage.key)}. Their "
@@ -64,6 +65,14 @@ def other_items(source: Source, position: int) -> NoReturn:
         f"this worker's copy of {described(source)} has other items than the job's, or has them in another order, "
         f"{HARM}\nhint: give every worker and every run the same files. To change the data on purpose, pass "
         f"begins_at={position} to the new data set, in this run and all later ones"
+    )
+
+
+def place_of_another(source: Source) -> NoReturn:
+    refuse(
+        f"{described(source)} would go on in the middle of a pass over other items, whose set has the same lengths and "
+        f"options, {HARM}\nhint: give this set a seed of its own, in this run and all later ones. If it is in the "
+        "job's mix, keep the sets in their places instead"
     )
 
 
@@ -94,6 +103,15 @@ def place_is_unknown(source: Source, position: int) -> NoReturn:
         "can't go on where that stopped\n"
         f"hint: pass begins_at={position} to that set and to any new one with a weight at that position, in this run "
         "and all later ones, and call step.use(data) before a step reads the mix. Each then begins a pass"
+    )
+
+
+def mixes_part(source: Source, position: int) -> NoReturn:
+    refuse(
+        f"the first mix goes on where the job stands in {described(source)}, and the mix beside it counts from "
+        "position 0, so equal positions would not be equal rows\n"
+        f"hint: pass begins_at={position} to the sets of both mixes, in this run and all later ones. Read both at "
+        "step.samples, without a sampler"
     )
 
 

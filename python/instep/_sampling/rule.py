@@ -100,6 +100,9 @@ def _entering(plan: Plan, span: Span, statement: Statement, attempt: Attempt, *,
     is_first = plan.stage is None and attempt.may_be_in_mid_pass
     data = statement.data_at(since)
     assert data
+    # A mix beside this one counts from position 0, and may have the same rows. A sampler has fetched before `step.use`.
+    mixes = [] if statement.turn else [each for each in statement.beside if each.is_mix]
+    unmoved = {source.size for each in mixes for source in each.sources.values()}
     parts = []
     for (name, source), weight, drawn in zip(span.sources.items(), span.weights, span.drawn, strict=True):
         if not (weight or drawn):
@@ -115,9 +118,11 @@ def _entering(plan: Plan, span: Span, statement: Statement, attempt: Attempt, *,
             refusals.early_in_a_mix(source, since)
         elif weight and attempt.is_at_jobs_positions and (name in known or _was_left(plan, data, name, since)):
             refusals.place_is_unknown(source, attempt.dealt)
-        elif is_first and not is_released:
+        elif is_released or source.size in unmoved:
+            pass
+        elif is_first:
             own -= _drawn_before_it_began(data, name, statement.turn, since)
-        elif takes_over and not is_released:
+        elif takes_over:
             own += -own % source.size
         parts.append(Part(name, weight, own - at_since[name] + at_start[name]))
     return JobStage(span.key, span.start, since, tuple(parts))
@@ -170,8 +175,33 @@ def change_of(plan: Plan, statement: Statement, attempt: Attempt, converted: Ite
     further = [source for data in statement.beside for source in data.sources.values()]
     sources = [*main.values(), *further]
     change = Change(tuple(stages), beside=beside, paired=_paired(plan, main.values(), further))
-    sizes = _sizes(plan, plan.after(change, attempt.end), sources)
-    return change._replace(sources=sizes, items=_items(plan, sources, attempt))
+    sizes = _sizes(plan, after := plan.after(change, attempt.end), sources)
+    _check_mixes_stay_together(after, statement, attempt)
+    return change._replace(sources=sizes, items=_items(plan, sources, attempt), holders=_holders(plan, main, attempt))
+
+
+def _check_mixes_stay_together(plan: Plan, statement: Statement, attempt: Attempt) -> None:
+    """The job can move the sets of the first mix, but not those of a mix beside it."""
+    data, others = statement.data_at(attempt.end - 1), [each for each in statement.beside if each.is_mix]
+    if not (others and data and data.is_mix):
+        return
+    shifts = dict[int, set[int]]()
+    for other in others:
+        for source, shift in zip(other.sources.values(), other.shifts(plan), strict=True):
+            shifts.setdefault(source.size, set()).add(shift)
+    for source, shift in zip(data.sources.values(), data.shifts(plan), strict=True):
+        if shift not in shifts.get(source.size, {shift}):
+            refusals.mixes_part(source, attempt.dealt)
+
+
+def _holders(plan: Plan, main: Mapping[Name, Source], attempt: Attempt) -> tuple[tuple[Name, int], ...]:
+    """A set may have the place of one that differs only in its items, but only once a pass of that has ended."""
+    new = {name: source for name, source in main.items() if source.items != plan.holders.get(name, 0)}
+    places = plan.places_at(attempt.dealt) if new and attempt.is_at_jobs_positions else {}
+    for name, source in new.items():
+        if name in plan.holders and (places.get(name) or 0) % source.size:
+            refusals.place_of_another(source)
+    return tuple((name, source.items) for name, source in new.items())
 
 
 def _paired(plan: Plan, main: Iterable[Source], further: list[Source]) -> tuple[int, ...]:

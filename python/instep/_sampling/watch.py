@@ -29,8 +29,9 @@ def plan_after(plan: Plan, tensors: Mapping[str, bytes]) -> Plan:
         return plan if orders is plan.orders else Plan(orders)
     if REACH not in tensors:
         return plan
-    end, is_by_hand = np.frombuffer(tensors[REACH], np.int64).tolist()
-    return plan.after(Change.decoded(tensors.get(CHANGE, b"")), end, is_by_hand=bool(is_by_hand))
+    end, is_by_hand, has_stated, has_a_sampler = np.frombuffer(tensors[REACH], np.int64).tolist()
+    change, has_a_sampler = Change.decoded(tensors.get(CHANGE, b"")), bool(has_a_sampler) if has_stated else None
+    return plan.after(change, end, is_by_hand=bool(is_by_hand), has_a_sampler=has_a_sampler)
 
 
 class DataWatch:
@@ -41,8 +42,6 @@ class DataWatch:
         self.released_place: Callable[[Sampled], SamplersPlace | None] = lambda _: None
         self.has_a_shuffle = self.has_new_shuffle = False
         """Whether an `instep.torch.Sampler` has this step, and whether one takes over in it."""
-        self.follows_a_sampler = False
-        """Whether a sampler of `instep.data` has had the job's last step, perhaps in another process."""
         self._structure: Structure
         self._followed: Plan | None = None
         self._known = Plan()
@@ -260,7 +259,8 @@ class DataWatch:
         if (statement := self._stated(end, has_samples=self._has_samples(job))) is None:
             loop.has_read_nothing |= self._has_samples(job)
             # A loop that reads by position may skip a step. Any other that reads nothing has other data.
-            has_other_data = self.has_a_shuffle or self.follows_a_sampler or made().has_a_sampler or not made().all
+            stage = self._known.stage
+            has_other_data = self.has_a_shuffle or (stage and stage.has_a_sampler) or not made().all
             return Statement() if has_other_data and self._has_samples(job) else None, False
         reads = self._reads
         data = statement.data_at(self._samples[-1]) if self._samples else None
@@ -325,6 +325,7 @@ class DataWatch:
             return
         numbers = np.zeros(header.length, np.int32) if borrowed else np.frombuffer(change, np.int32)
         reach = [self._samples[-1] + 1 if self._samples else 0, self._is_by_hand(statement, is_there=is_there)]
+        reach += [bool(statement and statement.main and self._samples), bool(statement and statement.turn)]
         tensors: dict[str, Array] = {
             HEADER: np.empty(header.shape, np.int32),
             CHANGE: numbers,

@@ -53,6 +53,8 @@ class JobStage(NamedTuple):
     parts: tuple[Part, ...]
     is_by_hand: bool = False
     """Whether the program reads at other positions than the job's, so that the own positions mean nothing."""
+    has_a_sampler: bool = False
+    """Whether one has had its last step. It then waits during steps that read nothing."""
 
     @property
     def is_paused(self) -> bool:
@@ -80,6 +82,8 @@ class Change(NamedTuple):
     """The identity and the `items` of each set for which the job lacks those."""
     paired: tuple[int, ...] = ()
     """The identities of the stage's sets that keep their batch sizes from now on, as the further data do."""
+    holders: tuple[tuple[Name, int], ...] = ()
+    """The `items` of each of the stage's sets, where the job has none or others for that place."""
 
     def encoded(self) -> bytes:
         """It fills whole words of four bytes."""
@@ -88,9 +92,9 @@ class Change(NamedTuple):
 
     @staticmethod
     def decoded(text: bytes) -> "Change":
-        stages, sources, beside, items, paired = json.loads(text) if text else Change()
+        stages, sources, beside, items, paired, holders = json.loads(text) if text else Change()
         further = None if beside is None else tuple((key, tuple(sets)) for key, sets in beside)
-        rest = further, _pairs(items), tuple(paired)
+        rest = further, _pairs(items), tuple(paired), tuple(_by_name(holders).items())
         return Change(tuple(map(_stage, stages)), tuple(map(Source._make, sources)), *rest)
 
 
@@ -105,18 +109,19 @@ class Plan:
     """The keys of the further data that the steps read by hand."""
     past: PastTurns = field(default_factory=lambda: PastTurns([]))
     items: tuple[tuple[int, int], ...] = ()
+    holders: dict[Name, int] = field(default_factory=dict)
+    """The `items` of the set that has each place. Sets that differ only in those have one name."""
 
     @functools.cached_property
     def json(self) -> str:
         """All but the orders."""
         fields = self.stage, list(self.waiting.items()), self.beside, self.past.rows.tolist(), self.items
-        return json.dumps(fields, separators=(",", ":"))
+        return json.dumps((*fields, list(self.holders.items())), separators=(",", ":"))
 
     @staticmethod
     def from_lists(orders: list[Any], fields: list[Any] | None) -> "Plan":
-        stage, waiting, beside, past, items = fields or (None, [], [], [], [])
-        places = {Name(*name): own for name, own in waiting}
-        rest = places, tuple(beside), PastTurns(past), _pairs(items)
+        stage, waiting, beside, past, items, holders = fields or (None, [], [], [], [], [])
+        rest = _by_name(waiting), tuple(beside), PastTurns(past), _pairs(items), _by_name(holders)
         return Plan(DataOrders.from_lists(orders), stage and _stage(stage), *rest)
 
     def places_at(self, position: int) -> dict[Name, int | None]:
@@ -143,8 +148,8 @@ class Plan:
             past.add(str(plan.stage.key), *divmod(part.own - plan.stage.start, _WORD), plan.stage.since)
         return replace(plan, stage=stage, waiting=waiting, past=past)
 
-    def after(self, change: Change, end: int, *, is_by_hand: bool = False) -> "Plan":
-        """`end` is the position after the step's last."""
+    def after(self, change: Change, end: int, *, is_by_hand: bool = False, has_a_sampler: bool | None = None) -> "Plan":
+        """`end` is the position after the step's last. `has_a_sampler` is `None` if the step has stated no data."""
         plan = self._with_sizes(change.sources) if change.sources else self
         plan = functools.reduce(Plan.entering, change.stages, plan)
         if change.beside is not None:
@@ -155,6 +160,10 @@ class Plan:
         plan = plan._with_passes(dict.fromkeys(change.paired, ENDLESS))
         if change.items:
             plan = replace(plan, items=plan.items + change.items)
+        if change.holders:
+            plan = replace(plan, holders=plan.holders | dict(change.holders))
+        if plan.stage and has_a_sampler is not None and has_a_sampler != plan.stage.has_a_sampler:
+            plan = replace(plan, stage=plan.stage._replace(has_a_sampler=has_a_sampler))
         if is_by_hand and plan.stage and not plan.stage.is_by_hand:
             plan = replace(plan, stage=plan.stage._replace(is_by_hand=True))
         return plan._dealt_up_to(end)._forgetting() if change.stages else plan._dealt_up_to(end)
@@ -195,13 +204,19 @@ class Plan:
         waiting = dict(list(self.waiting.items())[surplus:])
         kept = {name.identity for name in (*waiting, *(part.name for part in self.stage.parts))}
         orders = DataOrders(tuple(order for order in self.orders.all if order.identity in kept))
-        return replace(self, orders=orders, waiting=waiting, items=tuple(it for it in self.items if it[0] in kept))
+        items = tuple(it for it in self.items if it[0] in kept)
+        holders = {name: it for name, it in self.holders.items() if name.identity in kept}
+        return replace(self, orders=orders, waiting=waiting, items=items, holders=holders)
 
 
 def _pairs(rows: Iterable[Sequence[int]]) -> tuple[tuple[int, int], ...]:
     return tuple((first, second) for first, second in rows)
 
 
+def _by_name(rows: Iterable[Sequence[Any]]) -> dict[Name, Any]:
+    return {Name(*name): value for name, value in rows}
+
+
 def _stage(fields: Sequence[Any]) -> JobStage:
-    key, start, since, parts, is_by_hand = fields
-    return JobStage(key, start, since, tuple(Part(Name(*name), *rest) for name, *rest in parts), is_by_hand)
+    key, start, since, parts, *ways = fields
+    return JobStage(key, start, since, tuple(Part(Name(*name), *rest) for name, *rest in parts), *ways)

@@ -78,8 +78,6 @@ class Sampling:
         self._is_first_step = not (has_trained or self.of_job) and 0 < self._checkpoints_step == step.number - 1
         self._adopts = adopts
         self._dealt = self._turns.first = 0 if self._counts_from_zero else step._job.fresh_positions()[0]
-        place = self._places.last(OF_INSTEP_DATA)
-        self._replica.data.follows_a_sampler = place is not None and place.end >= self._dealt
         self._settle()
 
     @property
