@@ -47,7 +47,7 @@ def other_data(plan: Plan, span: Span, position: int) -> NoReturn:
         refuse(
             f"the job reads its data through a mix, and this worker reads one of its sets alone, {HARM}\n"
             f"hint: keep the mix. To go on with one set, give the others a weight of 0 from position {position} on"
-            + ("" if plan.stage.parts else ". If 0.3.0 has only evaluated that mix, make it once before the loop")
+            + ("" if plan.stage.parts else ". If 0.3.0 has only evaluated that mix, also keep it in a global variable")
         )
     refuse(
         f"this worker reads {described(source)}, but the job has trained on {_jobs(plan, plan.stage.key)}. Their "
