@@ -33,7 +33,7 @@ It then submits an empty tensor whose shape has a digest of the change, and the 
 
 The last row is a default, and is fixed for the loop. A loop whose first step reads nothing can later go on only with the job's own data, and leaves the plan as it is, unless a sampler has had the last step of the job's stage, which then waits. A step that reads other data gets `UsageError`, which names `step.use`. The exception is data that the step itself makes, such as a held-out set.
 
-Reads can refute a statement in two ways. A step that reads its samples from other data than it names is refused. And data may be read elsewhere than at the job's positions, which shows when a worker's first and last sample are not among the reads. The stage is then *by hand*, as under a shuffle. The job still compares those data, but doesn't know where their passes end. So they keep their batch sizes, and can't go into a mix without a new pass. A mix whose weights change is refused there.
+Reads can refute a statement in two ways. A step that reads its samples from other data than it names is refused. And data may be read elsewhere than at the job's positions, which shows when a worker's first and last sample are not among the reads, and other positions are. The stage is then *by hand*, as under a shuffle. The job still compares those data, but doesn't know where their passes end. So they keep their batch sizes, and can't go into a mix without a new pass. A mix whose weights change is refused there.
 
 ## Members that differ
 They get an ordinary mismatch, which all of them see, with each group's shape. The shape also says what kind of change a group has.

@@ -40,6 +40,8 @@ _ROW = np.dtype(
         ("read", np.int64),
         # The `step` in which they were last read at each of the `probes`.
         ("probed", np.int64, 2),
+        # The same for any position that is not between those.
+        ("strayed", np.int64),
         # One more than the highest position that has been read outside an evaluation.
         ("reach", np.int64),
         # Under 0.2.0 either of these gave other items.
@@ -252,7 +254,10 @@ class Entry:
             row["reach"] = min(position + 1, _FARTHEST)
         if moment == Moment.IN_A_STEP:
             row["read"] = clock
-            for index, probe in enumerate(probes.tolist()):
+            first, last = probes.tolist()
+            if not first <= position <= last:
+                row["strayed"] = step
+            for index, probe in enumerate((first, last)):
                 if position == probe:
                     row["probed"][index] = step
             if is_numpy:

@@ -29,6 +29,8 @@ class Reads:
         """Begins the attempt."""
         self._board, self._dealt = board, dealt
         self._last = samples[-1] if samples else -1
+        self._is_one_run = bool(samples) and samples[0] > 0 and self._last - samples[0] < len(samples)
+        """Whether a read between the first and last sample shows anything. Many other orders begin at 0 too."""
         self.is_shuffled = False
         """Whether a sampler gives other indexes than the positions, and so may read anywhere."""
         board.header["probes"] = (samples[0] if samples else -1, self._last)
@@ -55,6 +57,11 @@ class Reads:
         if self.is_shuffled:
             return False
         return self.has_read_ahead(data) if as_before else self._reach_before(index) > self._last
+
+    def are_only_samples(self, data: Schedule) -> bool:
+        """Whether some of the worker's samples have been read, and nothing else. A loop may leave bad items out."""
+        has_strayed = self._board.row(self._board.index_of(data.row))["strayed"] == self._board.header["step"]
+        return self._is_one_run and self.has_read(data) and not (has_strayed or self.is_shuffled)
 
     def _all(self) -> list[tuple[Schedule, bool]]:
         """The data that the attempt has read, and whether it has made them too."""

@@ -271,7 +271,9 @@ class DataWatch:
         loop.at_jobs_positions = {
             each.row
             for each in filter(None, [data, *mixes])
-            if (each is data and statement.turn) or reads.are_at_jobs_positions(each, as_before=each.row in before)
+            if (each is data and statement.turn)
+            or reads.are_at_jobs_positions(each, as_before=each.row in before)
+            or reads.are_only_samples(each)
         }
         is_there = data is not None and data.row in loop.at_jobs_positions
         if loop.named is None:
