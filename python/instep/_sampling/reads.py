@@ -52,7 +52,8 @@ class Reads:
     def are_at_jobs_positions(self, data: Schedule, *, as_before: bool = False) -> bool:
         """Whether the worker's samples have been read, in this attempt or by a loader that fetches ahead."""
         index = self._board.index_of(data.row)
-        if self._board.row(index)["probed"].tolist() == [self._board.header["step"]] * 2:
+        first, last = (self._board.row(index)["probed"] == self._board.header["step"]).tolist()
+        if last and (first or self._board.header["probes"][0] < data.row.begins_at):
             return True
         if self.is_shuffled:
             return False
