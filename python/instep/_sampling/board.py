@@ -6,6 +6,7 @@ The worker publishes the job's plan, which all of them follow. Each notes where 
 import contextlib
 import enum
 import fcntl
+import gc
 import json
 import mmap
 import os
@@ -195,6 +196,9 @@ def begin_job() -> Board:
         _board = Board.create()
     _board.export()
     _board.publish(Plan())
+    if _entries and _board.header["clock"]:
+        # The sets of an earlier job may be garbage, and would count as made.
+        gc.collect()
     _board.header["clock"] += 1
     _board.header["moment"] = Moment.BETWEEN_STEPS
     _board.rows()["has_numpy_positions"] = 0
