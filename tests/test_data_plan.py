@@ -455,3 +455,77 @@ def test_a_loop_on_its_own_arrays_says_that_its_held_out_set_is_not_the_jobs(clu
     for until in 5, 9:
         run(cluster, program, until=until, seed=until, states=True)
     assert list(trained(cluster)) == list(range(36))
+
+
+def by_sampler(job, data, until, **keywords):
+    sampler = data.sampler(job, **keywords)
+    for step, items in sampler.steps(DataLoader(data, batch_sampler=sampler, collate_fn=list), until):
+        take(step, items)
+
+
+def test_a_run_that_leaves_out_finished_epochs_is_told_to_make_their_sets(cluster):
+    def program(until, makes_all=False):
+        with join() as job:
+            for epoch in range(2):
+                data = numbers(epoch) if makes_all else None
+                if job.applied < 7 * (epoch + 1) <= until:
+                    by_sampler(job, data or numbers(epoch), 7 * (epoch + 1))
+
+    run(cluster, program, until=7)
+    with pytest.raises(instep.StateMismatch, match="make the sets of finished epochs too"):
+        run(cluster, program, until=14)
+    run(cluster, program, until=14, makes_all=True)
+    assert_whole_passes(trained(cluster).values(), 0, 1)
+
+
+@pytest.mark.parametrize("of_sets, of_sampler", [(44, 20), (None, 0)])
+def test_a_mix_that_took_over_before_a_checkpoint_is_refused_and_its_hints_work(cluster, of_sets, of_sampler):
+    def make(begins_at):
+        return mix([numbers(number, begins_at=begins_at) for number in range(2)])
+
+    def program(of_sets, of_sampler):
+        with join(start_step=11) as job:
+            by_sampler(job, make(of_sets), 30, begins_at=of_sampler)
+
+    counted_from_zero = {position: make(None)[position] for position in range(44, 120)}
+    with pytest.raises(instep.UsageError, match=r"begins_at=44 to each set(.|\n)*begins_at=0 to its sampler"):
+        run(cluster, program, of_sets=None, of_sampler=20)
+    run(cluster, program, of_sets=of_sets, of_sampler=of_sampler)
+    if of_sets:
+        assert_whole_passes(trained(cluster).values(), 0, 1)
+    else:
+        assert trained(cluster) == counted_from_zero
+
+
+def test_a_mix_is_not_moved_away_from_one_beside_it(cluster):
+    def make(number, first, begins_at):
+        def read(shard, start):
+            return range(first + 7 * shard + start, first + 7 * shard + 7)
+
+        return Shards([7] * 4, read, window=3, seed=number, begins_at=begins_at, _content=first + 1)
+
+    def program(begins_at):
+        inputs, targets = (mix([make(it, 100 * it + first, begins_at) for it in range(2)]) for first in (0, 1000))
+        with join() as job:
+            by_sampler(job, make(0, 0, None), 3)
+            for step in job.steps(20):
+                step.use(inputs, targets)
+                take(step, [targets[position] - inputs[position] for position in step.samples])
+
+    with pytest.raises(instep.StateMismatch, match="pass begins_at=12 to the sets of both mixes"):
+        run(cluster, program, begins_at=None)
+    run(cluster, program, begins_at=12)
+    assert list(trained(cluster).values())[12:] == [1000] * 68
+
+
+def test_a_set_with_other_items_takes_a_place_only_between_passes_or_with_a_seed(cluster):
+    def program(seed):
+        with join() as job:
+            for number, until, its_seed in (0, 7, 0), (1, 10, 0), (2, 17, seed):
+                by_sampler(job, numbers(number, seed=its_seed, _items=number + 1), until)
+            by_sampler(job, numbers(1, seed=0, _items=2), 21)
+
+    with pytest.raises(instep.StateMismatch, match="give this set a seed of its own"):
+        run(cluster, program, seed=0)
+    run(cluster, program, seed=1)
+    assert_whole_passes(trained(cluster).values(), 0, 1, 2)

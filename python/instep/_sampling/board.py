@@ -6,6 +6,7 @@ The worker publishes the job's plan, which all of them follow. Each notes where 
 import contextlib
 import enum
 import fcntl
+import gc
 import json
 import mmap
 import os
@@ -40,6 +41,8 @@ _ROW = np.dtype(
         ("read", np.int64),
         # The `step` in which they were last read at each of the `probes`.
         ("probed", np.int64, 2),
+        # The same for any position that is not between those.
+        ("strayed", np.int64),
         # One more than the highest position that has been read outside an evaluation.
         ("reach", np.int64),
         # Under 0.2.0 either of these gave other items.
@@ -161,10 +164,6 @@ class Made:
             self.with_beginning += [data] * (data.begins_at is not None)
             self._mixed.update(data.sources.values() if data.is_mix else ())
 
-    @property
-    def has_a_sampler(self) -> bool:
-        return bool(self._sampled)
-
     def note_sampler(self, data: Schedule) -> None:
         self._sampled.add(data.row)
 
@@ -197,6 +196,9 @@ def begin_job() -> Board:
         _board = Board.create()
     _board.export()
     _board.publish(Plan())
+    if _entries and _board.header["clock"]:
+        # The sets of an earlier job may be garbage, and would count as made.
+        gc.collect()
     _board.header["clock"] += 1
     _board.header["moment"] = Moment.BETWEEN_STEPS
     _board.rows()["has_numpy_positions"] = 0
@@ -256,7 +258,10 @@ class Entry:
             row["reach"] = min(position + 1, _FARTHEST)
         if moment == Moment.IN_A_STEP:
             row["read"] = clock
-            for index, probe in enumerate(probes.tolist()):
+            first, last = probes.tolist()
+            if not first <= position <= last:
+                row["strayed"] = step
+            for index, probe in enumerate((first, last)):
                 if position == probe:
                     row["probed"][index] = step
             if is_numpy:
