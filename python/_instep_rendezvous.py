@@ -36,7 +36,7 @@ def replace_server() -> None:
     def create_store(hostname: str, port: int, rank: int, world_size: int, timeout: timedelta, *rest: Any) -> Any:
         distributed = sys.modules["torch.distributed"]
         launchers_port, _, door = os.environ.get("INSTEP_RENDEZVOUS", "").partition(" ")
-        if world_size == 1 and port == 0:
+        if world_size == 1 and str(port) in ("0", launchers_port):
             return distributed.HashStore()
         if str(port) != launchers_port:
             return original(hostname, port, rank, world_size, timeout, *rest)

@@ -43,7 +43,9 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [An evicted host with `--attach` stays](7406-evicted-host-with-attach-stays.md)
 - [Old members that hang outlast a new version](7702-hung-old-member-outlasts-a-new-version.md)
 - [An old version's NaN ends the mended version](7704-old-versions-nan-ends-the-mended-one.md)
+- [A lone member's drift becomes the model, unless the job logs to a directory](7707-lone-drift-in-other-modes.md)
 - [NaN on trial ends a job of one member](7708-nan-on-trial-ends-a-job-of-one-member.md)
+- [One damaged put of a commit record costs its steps](7709-commit-record-is-not-read-back.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A signal handler or a thread changes the state while `apply` runs](change-while-apply-runs.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
@@ -544,12 +546,21 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A loop's first step could give it the wrong data](7507-first-step-gives-a-wrong-default.md)
 - [A trainer's changed clipping was ignored, or spoilt the log](7602-changed-clipping-is-ignored.md)
 - [A rollout never ended if the new worker got no samples](7701-rollout-never-tries-an-idle-worker.md)
+- [A lone member's log filled the store](7703-lone-members-log-fills-the-store.md)
 - [Two versions added up their evaluations](7705-two-versions-add-up-their-evaluations.md)
 - [A worker that knew of its drift evaluated its own state](7706-drifted-worker-evaluates-its-own-state.md)
 - [After a stop, one stale host outvotes the required version](7710-one-stale-host-outvotes-a-restart.md)
 - [An old ledger erased steps from the log of the loss](7801-old-ledger-erased-the-log-of-the-loss.md)
 - [A group in a rootless container could not meet](7802-group-in-a-container-could-not-meet.md)
 - [A word in a path ended the wait for a bucket](7803-word-in-a-path-ended-the-wait-for-a-bucket.md)
+- [A group did not meet after one process had made a group of one](7805-group-did-not-meet-after-a-group-of-one.md)
+- [A new batch parted inputs from their targets](7901-new-batch-parts-inputs-from-targets.md)
+- [A job from a checkpoint lost the places of a mix's sets](7902-start-step-loses-a-mixs-places.md)
+- [A mix repeated a set that 0.3.0 had left](7903-mix-repeats-a-set-that-the-release-had-left.md)
+- [Whether a set waited depended on where a restart fell](7904-restart-after-a-samplers-turn-moves-its-set.md)
+- [Parquet sets of one shape shared a place](7905-parquet-sets-of-one-shape-share-a-place.md)
+- [A held-out mix stranded a job of 0.3.0](7906-held-out-mix-strands-a-released-job.md)
+- [A bad item at a restart counted as a shuffle](7909-bad-item-at-a-restart-counts-as-a-shuffle.md)
 - [A Trainer's worker aborted as it exited](abort-at-a-trainers-exit.md)
 - [A PyTorch worker that kept its iterator aborted at its exit](abort-at-exit-with-a-kept-iterator.md)
 - [Accelerate's scheduler moved on in skipped steps](accelerates-scheduler-in-skipped-steps.md)
@@ -621,6 +632,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A fork in the old job's folder overwrote and deleted its checkpoints](fork-in-the-old-jobs-folder.md)
 - [A fork was written into another job's folder](fork-into-the-other-kind-of-place.md)
 - [A full store that was down for a few seconds was given up](full-store-and-a-short-outage.md)
+- [The garbage of an earlier join let other data in](garbage-counts-as-made.md)
 - [On one machine, workers waited a minute for one that was waiting for their snapshot](gathering-waits-for-a-commit.md)
 - [Steps that draw from Python's or NumPy's global generator can't be replayed](global-random-numbers.md)
 - [A leader that was cut off from the store during a listing never handed over](handover-during-a-listing.md)
