@@ -12,10 +12,7 @@ fn setup(save: SaveMode) -> Setup {
     Setup { state_bytes: 64, steady: true, fixed_pace: true, timings: 2, ..setup }
 }
 
-/// The store has ample room and says so, as a directory does.
 fn leave_one_alone(job: &mut Script) {
-    job.limit_store(1 << 50, true);
-    job.run_for(secs(65));
     job.kill_host(1);
     job.run_until_members(1);
     job.run_for(secs(2));
