@@ -139,6 +139,9 @@ All three were traced, and none shows a fault of the runtime. [sweeps.md](sweeps
 | `recover_answers_within_20_s` | 97 | The command gives the right answer after 19.9 s, of which the ten tries of the unreadable object take about seven. The oracle's 20 s end while the next fence is being checked. |
 
 - A worker of `test_mismatch.py` was once found asleep, without its parent, four minutes after it had started. The run had been interrupted meanwhile. †
+- `test_a_lone_members_drift_stops_the_job_when_a_joiner_comes_and_recover_undoes_it` failed once on an overloaded machine, and its logs were lost. It then passed 160 times.
+- After some hundreds of jobs in one process, `join` failed with "can't map shared memory". Each job seems to leave about 320 MiB of address space, perhaps what `Mapping::drop` keeps.
+- A process of a group that alone repeats a failed `init_process_group` may [never meet the others](bugs/7805-group-did-not-meet-after-a-group-of-one.md).
 - The campaigns don't check for free space before they begin. Four jobs of `safeguards` once failed to start on a full disk.
 
 ### False alarms

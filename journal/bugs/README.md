@@ -46,6 +46,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A lone member's drift becomes the model, unless the job logs to a directory](7707-lone-drift-in-other-modes.md)
 - [NaN on trial ends a job of one member](7708-nan-on-trial-ends-a-job-of-one-member.md)
 - [One damaged put of a commit record costs its steps](7709-commit-record-is-not-read-back.md)
+- [A held-out mix stranded a job of 0.3.0](7906-held-out-mix-strands-a-released-job.md)
 - [A drift hid a loop's change](change-hidden-by-a-drift.md)
 - [A signal handler or a thread changes the state while `apply` runs](change-while-apply-runs.md)
 - [A slow link carries copies if the other links are starved](copies-on-a-starved-slow-link.md)
@@ -67,6 +68,7 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [Commits stand still while the only members' host sees another store](only-members-host-sees-another-store.md)
 - [Without the PyTorch adapter, a group's evaluation can count each item twice](plain-join-counts-a-groups-items-twice.md)
 - [The log takes the room of the next snapshot under an unknown quota](quota-that-barely-holds-two-snapshots.md)
+- [Reading back halves the rate of a store with one limit](reading-back-halves-a-store.md)
 - [Saving a step's change to a module's extra state lost steps, and was undone](saving-a-steps-extra-state-is-undone.md)
 - [A store that is slow to answer](slow-first-byte.md)
 - [Without a store, a job stands still on a sole member that no other host reaches](sole-member-that-nobody-reaches.md)
@@ -559,7 +561,6 @@ scripts/journal_index.py writes this page from the title and the status at the t
 - [A mix repeated a set that 0.3.0 had left](7903-mix-repeats-a-set-that-the-release-had-left.md)
 - [Whether a set waited depended on where a restart fell](7904-restart-after-a-samplers-turn-moves-its-set.md)
 - [Parquet sets of one shape shared a place](7905-parquet-sets-of-one-shape-share-a-place.md)
-- [A held-out mix stranded a job of 0.3.0](7906-held-out-mix-strands-a-released-job.md)
 - [A bad item at a restart counted as a shuffle](7909-bad-item-at-a-restart-counts-as-a-shuffle.md)
 - [A Trainer's worker aborted as it exited](abort-at-a-trainers-exit.md)
 - [A PyTorch worker that kept its iterator aborted at its exit](abort-at-exit-with-a-kept-iterator.md)

@@ -41,6 +41,19 @@ Those marked with * change an oracle's demand, or a test's workload or expectati
 | f247d605, 435f0633 | the differential test | as strict | It gains choices, and the new exclusions concern only those. |
 | several | unit tests, golden files, the protocol's version, the stand-in for an accelerator | as strict | They follow new fields and calls. |
 
+## Later commits
+Another reader took these in the same way.
+
+| commit | test | verdict | why |
+| --- | --- | --- | --- |
+| 6077015d | a lone member's reloads | stricter | It meets the objection to f4937cb5. A reload is excused once for each disk and first lone step. |
+| f9a5bf4a | several sets, and stale members | stricter | It meets the objections to c4e8dbfb and 8a457b9e. A stale member's error is now known by its text, and not by its class. |
+| 35ad5b59 | a lone member's store | **looser**, and undone | The scripts no longer covered a store that hides its room. Two of them are now expected to fail there, and all three also run with a store that tells it. |
+| acb6cbc9 | scenario 7906 | **looser**, and undone | It no longer caught the refusal that it was written for. It is now expected to fail, and scenario 7920 follows the hint. |
+| 3a1d5dcc | a slow store | **looser**, and undone | Twice the rate hid what reading back costs. The old rate is now [expected to fail](../bugs/reading-back-halves-a-store.md). |
+
+The seed that 93f37fae deleted is back. It has to pass, since it no longer shows its bug.
+
 ## Scenarios
 No number has left tests/attacks/guards.txt. Of 246 new scenarios, libraries and programs, all but these have the syntax trees of their originals, apart from docstrings and the order of imports.
 

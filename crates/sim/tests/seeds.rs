@@ -263,6 +263,12 @@ fn demand_pass(seed: u64, rarities: Vec<Rarity>) {
     }
 }
 
+/// This seed once showed journal/bugs/keep-hides-the-wait-for-a-second-host.md, which is still open.
+#[test]
+fn a_lone_host_that_is_to_keep_its_last_step_says_that_it_waits_for_a_second() {
+    demand_pass(1_501_002_987, vec![Rarity::Steered]);
+}
+
 /// An open bug: journal/bugs/survivor-waits-for-a-replay-without-a-log.md. A change of timing may hide it.
 #[test]
 #[should_panic(expected = "waiting for a snapshot, to commit the agreed steps")]

@@ -14,6 +14,8 @@ def held_out_loss():
 
 
 pages = numbers(640)
+if setting("KEEP"):
+    held_out = mix([numbers(30), numbers(20)])
 with instep.join({}, lambda update: None, global_batch=16) as job:
     for step in job.steps(until=int(setting("UNTIL"))):
         if setting("USE"):

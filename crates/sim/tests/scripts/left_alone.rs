@@ -12,7 +12,12 @@ fn setup(save: SaveMode) -> Setup {
     Setup { state_bytes: 64, steady: true, fixed_pace: true, timings: 2, ..setup }
 }
 
-fn leave_one_alone(job: &mut Script) {
+/// With `has_room` the store has ample room and says so, as a directory does. Otherwise it says nothing, as a bucket does.
+fn leave_one_alone(job: &mut Script, has_room: bool) {
+    if has_room {
+        job.limit_store(1 << 50, true);
+        job.run_for(secs(65));
+    }
     job.kill_host(1);
     job.run_until_members(1);
     job.run_for(secs(2));
@@ -20,9 +25,20 @@ fn leave_one_alone(job: &mut Script) {
 
 #[test]
 fn its_steps_stay_in_the_log_until_a_second_member_has_come() {
+    steps_stay(true);
+}
+
+/// An open bug: scenario 7707.
+#[test]
+#[should_panic(expected = "no snapshot replaces them")]
+fn so_steps_stay_in_a_bucket() {
+    steps_stay(false);
+}
+
+fn steps_stay(has_room: bool) {
     for save in WAYS_OF_SAVING {
         setup(save).play(|job| {
-            leave_one_alone(job);
+            leave_one_alone(job, has_room);
             let (snapshot, committed) = (job.snapshot(), job.committed());
             job.expect_throughout(secs(30), "no snapshot replaces them", |job| job.snapshot() == snapshot);
             assert!(job.committed() > committed + 100);
@@ -37,9 +53,18 @@ fn its_steps_stay_in_the_log_until_a_second_member_has_come() {
 
 #[test]
 fn the_store_does_not_grow_with_its_steps() {
+    nothing_grows(true);
+}
+
+#[test]
+fn so_nothing_grows_in_a_bucket() {
+    nothing_grows(false);
+}
+
+fn nothing_grows(has_room: bool) {
     for (save, large_steps) in WAYS_OF_SAVING.into_iter().flat_map(|save| [(save, false), (save, true)]) {
         Setup { large_steps, compute: ms(20), timings: 1, ..setup(save) }.play(|job| {
-            leave_one_alone(job);
+            leave_one_alone(job, has_room);
             let snapshot = job.snapshot();
             job.expect_within(secs(120), "there is a new snapshot", |job| job.snapshot() > snapshot);
             job.run_steps(10);
@@ -49,9 +74,20 @@ fn the_store_does_not_grow_with_its_steps() {
 
 #[test]
 fn it_replays_once_for_a_joiner_that_keeps_failing_and_then_goes_on() {
+    it_replays(true);
+}
+
+/// An open bug: scenario 7707.
+#[test]
+#[should_panic(expected = "the member replays")]
+fn so_it_replays_in_a_bucket() {
+    it_replays(false);
+}
+
+fn it_replays(has_room: bool) {
     for save in WAYS_OF_SAVING {
         setup(save).play(|job| {
-            leave_one_alone(job);
+            leave_one_alone(job, has_room);
             job.start_host(1);
             job.run_until("the joiner runs", |job| !job.applied_on(1).is_empty());
             (0..2).for_each(|_| job.spoil_next_replay(1, 0));
